@@ -72,7 +72,7 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 	}
 	minVersion := topology.ClusterVersion4
 	for _, state := range states {
-		minVersion = max(minVersion, partition.StatePart(state.Encoded[0]).GetMinVersion())
+		minVersion = max(minVersion, partition.GetMinStateVersion(state.Encoded))
 	}
 	if version := s.config.Coordinator.Map().ClusterVersion; version < minVersion {
 		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", minVersion, version)

@@ -17,62 +17,127 @@ import (
 //
 // An upgraded cluster covers those only from its identity switch on, so that a resent delta keeps its identity. For one
 // lookback after that, an affected row has no fingerprint, since it would collide with the former one of its own stream.
+// Its merge switch does the same for the changes of topology.ClusterVersion7: the result of distinguishDelta, sums by
+// partitions, and the types of attributes in a MergeTag.
 
-// identifyRows follows changeLabels. It sets r.deltaTags, r.instruments and r.mergeTags.
+// switchTimes are math.MinInt64 in a cluster that was not upgraded.
+type switchTimes struct{ identity, merge int64 }
+
+// identifyRows follows changeLabels. It sets r.deltaTags, r.instruments, r.mergeTags and r.mergesStreams.
 func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) error {
-	switchTime, err := r.findIdentitySwitchTime(ctx, points)
+	addedHashes, newest := make([]uint64, len(points)), switchTimes{math.MinInt64, math.MinInt64}
+	for position := range points {
+		point := &points[position]
+		if point.IsDelta && !point.IsLegacy {
+			addedHashes[position] = r.distinguishDelta(point)
+		}
+		for index := point.Start; index < point.End; index++ {
+			row := &r.batch.Rows[index]
+			if r.getHiddenHash(point, index) != 0 {
+				newest.identity = max(newest.identity, row.Timestamp)
+			}
+			if addedHashes[position] != 0 || row.DiscardedLabels != 0 || point.IsDelta && r.isRelabeled(index) {
+				newest.merge = max(newest.merge, row.Timestamp)
+			}
+		}
+	}
+	times, err := r.findSwitchTimes(ctx, newest)
 	if err != nil {
 		return err
 	}
-	for _, point := range points {
-		if point.IsDelta && r.deltaTags == nil {
-			r.deltaTags = make([]partition.DeltaTag, len(r.batch.Rows))
-		}
-		if !point.IsLegacy && r.instruments == nil {
-			r.instruments = make([]uint64, len(r.batch.Rows))
-		}
-		for index := point.Start; index < point.End; index++ {
-			r.identifyRow(&point, index, switchTime)
-		}
+	r.mergesStreams = newest.merge > math.MinInt64 && newest.merge >= times.merge && r.cluster.ClusterVersion >= topology.ClusterVersion7
+	for position := range points {
+		r.identifyPoint(&points[position], addedHashes[position], times)
 	}
-	r.mergeDeltas(points, switchTime)
+	r.mergeLegacyDeltas(points, times)
 	return nil
 }
 
-func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64) {
+func (r *request) identifyPoint(point *otlp.PointRows, addedHash uint64, times switchTimes) {
+	if point.IsDelta && r.deltaTags == nil {
+		r.deltaTags = make([]partition.DeltaTag, len(r.batch.Rows))
+	}
+	if !point.IsLegacy && r.instruments == nil {
+		r.instruments = make([]uint64, len(r.batch.Rows))
+	}
+	first := &r.batch.Rows[point.Start]
+	var origin uint64
+	if point.IsDelta && !point.IsLegacy && first.Timestamp >= times.merge {
+		if point.Delta.Identity += addedHash; first.Sender != 0 {
+			origin = mixHashes(point.Delta.CopyIdentity, point.TypeHash, addedHash, r.hashValues(point))
+		}
+	}
+	for index := point.Start; index < point.End; index++ {
+		var fingerprint uint64
+		if point.IsDelta {
+			fingerprint = r.identifyDeltaRow(point, index, origin, times)
+		} else {
+			fingerprint = r.identifyCumulativeRow(point, index, times)
+		}
+		if !point.IsLegacy {
+			r.instruments[index] = fingerprint
+		}
+	}
+}
+
+// identifyDeltaRow takes the hash that the copies of point have in all replicas of a pair, which is 0 before the merge switch.
+func (r *request) identifyDeltaRow(point *otlp.PointRows, index int, origin uint64, times switchTimes) (fingerprint uint64) {
 	row, fingerprint := &r.batch.Rows[index], point.Fingerprint
 	var hiddenHash uint64
-	if row.Timestamp >= switchTime {
+	if row.Timestamp >= times.identity {
 		hiddenHash = r.getHiddenHash(point, index)
 	}
-	canHaveMergeTag := row.Timestamp >= switchTime && !point.IsLegacy
-	if canHaveMergeTag && !point.IsDelta && row.DiscardedLabels != 0 {
-		r.setMergeTag(index, partition.NewMergeTag(row.DiscardedLabels, row.Timestamp-point.StartTime))
-		if hiddenHash = point.TypeHash; row.Sender == 0 {
+	if r.isRelabeled(index) {
+		if hiddenHash += r.sourceHashes[index]; row.DiscardedLabels != 0 && row.Timestamp >= times.identity {
+			fingerprint = 0 // The rules may merge instruments too.
+		}
+	}
+	r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
+	if r.mergesStreams && row.Timestamp >= times.merge && !point.IsLegacy {
+		r.resolveTagCollision(index, point.Delta.Identity+hiddenHash)
+	}
+	if row.Timestamp >= times.identity && !point.IsLegacy && row.Sender != 0 && hiddenHash != point.TypeHash {
+		if origin == 0 {
+			origin = xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))
+		}
+		r.setMergeTag(index, partition.NewMergeTag(uint32(origin), 0))
+	}
+	return fingerprint
+}
+
+func (r *request) identifyCumulativeRow(point *otlp.PointRows, index int, times switchTimes) (fingerprint uint64) {
+	row, hiddenHash := &r.batch.Rows[index], point.TypeHash
+	if row.Timestamp < times.identity || point.IsLegacy {
+		return point.Fingerprint
+	}
+	if mergedHash := row.DiscardedLabels; mergedHash != 0 {
+		// job and instance identify a scraped target. Its resource changes with each failure and restart, and its gauges have no start time.
+		if mergedHash == point.ScrapedLabels {
+			return 0
+		}
+		// A restart can change the type of a removed attribute too, as from "1.9" to "1.10".
+		if hiddenHash != 0 && row.Timestamp >= times.merge {
+			if row.Timestamp < times.merge+topology.LookbackDelta {
+				return 0
+			}
+			mergedHash, hiddenHash = mergedHash+uint32(hiddenHash), 0
+		}
+		r.setMergeTag(index, partition.NewMergeTag(mergedHash, row.Timestamp-point.StartTime))
+		if row.Sender == 0 {
 			hiddenHash++ // A stream that has lost no label has no tag, and must collide too.
 		}
 	}
 	switch {
-	case point.IsDelta: // The deltas of several streams add up.
-		if index < len(r.sourceHashes) && r.sourceHashes[index] != row.Hash.Lo {
-			if hiddenHash += r.sourceHashes[index]; row.DiscardedLabels != 0 && row.Timestamp >= switchTime {
-				fingerprint = 0 // The rules may merge instruments too.
-			}
-		}
-		r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
-		if canHaveMergeTag && row.Sender != 0 && hiddenHash != point.TypeHash {
-			origin := xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))
-			r.setMergeTag(index, partition.NewMergeTag(uint32(origin), 0))
-		}
 	case hiddenHash == 0:
-	case row.Timestamp < switchTime+topology.LookbackDelta:
-		fingerprint = 0
-	default:
-		fingerprint = max(fingerprint+hiddenHash, 1)
+		return point.Fingerprint
+	case row.Timestamp < times.identity+topology.LookbackDelta:
+		return 0
 	}
-	if !point.IsLegacy {
-		r.instruments[index] = fingerprint
-	}
+	return max(point.Fingerprint+hiddenHash, 1)
+}
+
+func (r *request) isRelabeled(index int) bool {
+	return index < len(r.sourceHashes) && r.sourceHashes[index] != r.batch.Rows[index].Hash.Lo
 }
 
 func (r *request) setMergeTag(index int, tag partition.MergeTag) {
@@ -87,17 +152,14 @@ func (r *request) getHiddenHash(point *otlp.PointRows, index int) uint64 {
 	return point.TypeHash + uint64(r.batch.Rows[index].DiscardedLabels)
 }
 
-func (r *request) findIdentitySwitchTime(ctx context.Context, points []otlp.PointRows) (int64, error) {
-	identitySwitch, newestTime := &r.service.identitySwitch, int64(math.MinInt64)
-	if !r.hasSwitch(identitySwitch) {
-		return math.MinInt64, nil
+// findSwitchTimes takes, for each switch, the newest timestamp that depends on it.
+func (r *request) findSwitchTimes(ctx context.Context, newest switchTimes) (times switchTimes, err error) {
+	times = switchTimes{math.MinInt64, math.MinInt64}
+	if target := &r.service.identitySwitch; r.hasSwitch(target) {
+		times.identity, err = r.findSwitchTime(ctx, target, newest.identity)
 	}
-	for _, point := range points {
-		for index := point.Start; index < point.End; index++ {
-			if r.getHiddenHash(&point, index) != 0 {
-				newestTime = max(newestTime, r.batch.Rows[index].Timestamp)
-			}
-		}
+	if target := &r.service.mergeSwitch; err == nil && r.hasSwitch(target) {
+		times.merge, err = r.findSwitchTime(ctx, target, newest.merge)
 	}
-	return r.findSwitchTime(ctx, identitySwitch, newestTime)
+	return times, err
 }

@@ -300,9 +300,59 @@ func TestRestartedProcessContinuesASeriesWithRemovedLabels(t *testing.T) {
 		require.Empty(t, sendPoint("old", -60_000, 0, 100), "%s: a resend", name)
 		require.Empty(t, sendPoint("old", -60_000, 3000, 101), "%s: a late last export", name)
 		require.Contains(t, sendPoint("old", -60_000, 30_000, 102), "otlp-collision", name)
-		require.Contains(t, sendPoint("old", 29_000, 30_000, 102), "otlp-collision", "%s: a replaced stream does not return", name)
 		require.Empty(t, sendPoint("new", 5000, 35_000, 2), name)
-		require.Equal(t, []float64{100, 101, 1, 2}, cluster.listValues("requests"), name)
+		require.Empty(t, sendPoint("old", 36_000, 50_000, 7), "%s: a rollback", name)
+		require.Contains(t, sendPoint("new", 5000, 55_000, 3), "otlp-collision", name)
+		require.Equal(t, []float64{100, 101, 1, 2, 7}, cluster.listValues("requests"), name)
+	}
+}
+
+func TestRunsOfAProcessContinueASeriesInAnyOrder(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash", "k8s_pod_name")["removal"]
+	sendPoint := func(pod, offset int64) string {
+		return change.sendPoints(cluster.nodes[0], newPodStream("requests", otlptest.CumulativeSum, fmt.Sprint(pod)).NewPoint(testNow+offset, float64(pod)))
+	}
+	for _, run := range []int64{4, 1, 3, 0, 2} {
+		require.Empty(t, sendPoint(run, run*60_000))
+	}
+	require.Contains(t, sendPoint(9, 59_500), "otlp-collision", "a concurrent stream")
+	require.Equal(t, []float64{0, 1, 2, 3, 4}, cluster.listValues("requests"))
+}
+
+func TestScrapedTargetWithoutItsResourceHashIsOneStream(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
+	for index, pid := range []string{"100", "", "200"} {
+		resource := otlptest.Attributes{"service.instance.id": "host:80", "server.port": "80", "url.scheme": "http"}
+		if pid != "" {
+			resource["process_pid"] = pid
+		}
+		point := otlptest.Point{Stream: otlptest.Stream{Resource: resource, Name: "up"}, End: (testNow + int64(index)*15_000) * 1e6, Value: float64(min(len(pid), 1))}
+		require.Empty(t, change.sendPoints(cluster.nodes[0], point))
+	}
+	require.Equal(t, []float64{1, 0, 1}, cluster.listValues("up"))
+}
+
+func TestStreamsWhoseStartsMoveDoNotAlternate(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash", "k8s_pod_name")["removal"]
+	for index, pod := range "aababab" {
+		message := change.sendPoints(cluster.nodes[0], newPodStream("requests", otlptest.CumulativeSum, string(pod)).NewPoint(testNow+int64(index)*10_000, float64(index)))
+		require.Equal(t, pod == 'a' && index > 1, message != "", index)
+	}
+	require.Equal(t, []float64{0, 1, 2, 4, 6}, cluster.listValues("requests"))
+}
+
+// "1.9" is the text of a number, and "1.10" is not. The upgraded cluster has its merge switch during the first run.
+func TestRestartWithAnotherAttributeTypeContinuesASeries(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
+	cluster.documents.values[topology.MergeSwitchDocument] = fmt.Append(nil, testNow-400_000)
+	for index := range int64(20) {
+		version, startOffset := "1.9", int64(-600_000)
+		if index >= 16 {
+			version, startOffset = "1.10", -40_000
+		}
+		point := otlptest.Stream{Resource: otlptest.Attributes{"service.version": version}, Name: "m", Kind: otlptest.CumulativeSum}.NewPoint(testNow-500_000+index*30_000, 1)
+		point.Start = (testNow + startOffset) * 1e6
+		require.Empty(t, change.sendPoints(cluster.nodes[0], point), index)
 	}
 }
 

@@ -26,10 +26,11 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLabels map[string]string) (rejectedPointCount int, err error) {
-	parsed, err := encoding.Parse(&r.batch, r.service.memory.getRequestLimit())
+	parsed, err := encoding.Parse(&r.batch, otlp.Options{MemoryLimit: r.service.memory.getRequestLimit(), SenderLabels: r.listSenderLabels()})
 	if err != nil {
 		return 0, err
 	}
+	defer func() { r.deltaCounts = nil }()
 	if err := r.applyLabelSwitch(ctx, parsed, extraLabels); err != nil {
 		return 0, err
 	}
@@ -48,6 +49,9 @@ type otlpColumns struct {
 	deltaTags   []partition.DeltaTag
 	instruments []uint64
 	mergeTags   []partition.MergeTag
+	// mergesStreams is that of partition.Samples.
+	mergesStreams bool
+	tagOwners     map[uint64]uint64 // see resolveTagCollision
 	// probes holds the samples of which some are refused, but not yet known; see locateRefusedRows.
 	probes     []share
 	mergedRows []mergedRow
@@ -86,7 +90,7 @@ func (r *request) attachOTLPColumns() {
 	for index := range r.shares {
 		share := &r.shares[index]
 		share.samples.Deltas, share.samples.Instruments = selectElements(r.deltaTags, share.rowIndexes), selectElements(r.instruments, share.rowIndexes)
-		share.samples.MergeTags = selectElements(r.mergeTags, share.rowIndexes)
+		share.samples.MergeTags, share.samples.MergesStreams = selectElements(r.mergeTags, share.rowIndexes), r.mergesStreams
 		if getMode := r.service.config.GetReplicaDeltas; getMode != nil && r.flags&partition.UsesVersion3 != 0 {
 			share.samples.ReplicaDeltas = getMode()
 		}

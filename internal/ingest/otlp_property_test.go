@@ -76,7 +76,7 @@ func drawPoints(t *testing.T, random *rand.Rand) (points []*trackedPoint) {
 			point := &trackedPoint{streamIndex: streamIndex}
 			point.Point = otlptest.Point{Stream: stream, Start: drawElement(random, 0, end, end-300_000, end-60e9), End: end, Value: float64(value), Count: uint64(value)}
 			output := batchtest.NewBatch(otlptest.MarshalRequest(point.Point))
-			parsed, err := otlp.Protobuf.Parse(output, 1<<30)
+			parsed, err := otlp.Protobuf.Parse(output, otlp.Options{MemoryLimit: 1 << 30})
 			require.NoError(t, err)
 			require.NoError(t, parsed.Translate(t.Context(), nil, func([]otlp.PointRows) error { return nil }))
 			for _, row := range output.Rows {

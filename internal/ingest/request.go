@@ -61,6 +61,9 @@ type request struct {
 	deletionCounts DeletionCounts // see AppendOptions
 	isOutdated     bool           // a partition has refused deletionCounts
 
+	// deltaCounts counts the equal deltas of all parts; see distinguishDelta.
+	deltaCounts map[uint64]uint32
+
 	otlpColumns
 	tenantState
 

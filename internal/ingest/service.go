@@ -117,6 +117,7 @@ type Service struct {
 	// documentLock serializes updateDocument, since all but one of concurrent replacements fail.
 	documentLock   chan struct{}
 	identitySwitch upgradeSwitch // see identity.go
+	mergeSwitch    upgradeSwitch // likewise
 
 	// The fields below serve the OTLP points that keep the labels of release 7a90b46.
 	labelSwitch   upgradeSwitch
@@ -144,6 +145,9 @@ func New(config Config) *Service {
 	}
 	s.identitySwitch = upgradeSwitch{
 		version: topology.ClusterVersion6, documentKey: topology.IdentitySwitchDocument, logMessage: "Removed labels keep OTLP streams apart from this time on",
+	}
+	s.mergeSwitch = upgradeSwitch{
+		version: topology.ClusterVersion7, documentKey: topology.MergeSwitchDocument, logMessage: "The OTLP deltas of merged streams keep their identities from this time on",
 	}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)

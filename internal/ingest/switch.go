@@ -96,6 +96,7 @@ func (s *Service) updateSwitch(ctx context.Context, target *upgradeSwitch) error
 func (s *Service) ScheduleSwitches(ctx context.Context) {
 	s.scheduleSwitch(ctx, &s.labelSwitch)
 	s.scheduleSwitch(ctx, &s.identitySwitch)
+	s.scheduleSwitch(ctx, &s.mergeSwitch)
 }
 
 func (s *Service) scheduleSwitch(ctx context.Context, target *upgradeSwitch) {

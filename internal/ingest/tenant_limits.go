@@ -46,6 +46,20 @@ func (r *request) changeLabels(ctx context.Context, extraLabels map[string]strin
 	return r.batch.Err()
 }
 
+// listSenderLabels returns otlp.Options.SenderLabels.
+func (r *request) listSenderLabels() (names []string) {
+	if tenants := r.service.config.Tenants; tenants != nil {
+		for _, rule := range tenants.GetLimits(r.batch.GetTenant()).RelabelConfigs {
+			if r.batch.IsReplicaLabel([]byte(rule.TargetLabel)) {
+				for _, name := range rule.SourceLabels {
+					names = append(names, string(name))
+				}
+			}
+		}
+	}
+	return names
+}
+
 // applyTenantLimits follows changeLabels, and charges the rows that are not dropped to their tenant's rate.
 func (r *request) applyTenantLimits() error {
 	tenants, id := r.service.config.Tenants, r.batch.GetTenant()

@@ -16,6 +16,7 @@ type appender struct {
 	// recordedEnd is the last argument of recordArchivedValuesBefore.
 	recordedEnd int
 	transition  pair.Transition
+	sums        sumTable
 }
 
 // appendSamples sets the outcomes that are still store.Saved.
@@ -40,7 +41,13 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		count = len(a.outcomes)
 	}
 	r.pairs.PrefetchElections(write.references[:len(write.senders)])
+	if write.mergesStreams {
+		a.countSummableDeltas()
+	}
 	for index, id := range write.references[:count] {
+		if write.mergesStreams && len(write.senders) > 0 {
+			a.saveSumsOfOtherSender(index)
+		}
 		if len(write.mergeTags) > 0 && write.getDeltaTag(index) != 0 {
 			a.identifyCopiedDelta(index)
 		}
@@ -67,8 +74,12 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		}
 	}
 	a.appendFloatsBefore(len(a.outcomes))
-	if a.confirmDeltas(); r.hasVersion3 {
+	a.confirmDeltas()
+	if a.saveSums(); r.hasVersion3 {
 		a.findMovedDeltas()
+	}
+	if write.mergesStreams {
+		a.acknowledgeExpiredDeltas()
 	}
 	if r.hasVersion6 {
 		a.refuseUnknownLateDeltas()

@@ -22,6 +22,7 @@ const (
 	collided     // see WriteResult.Collision
 	ambiguous    // see WriteResult.Ambiguous
 	contested    // see pair.Contested
+	summed       // until the pendingSum is saved
 )
 
 // applyScratch is the working memory of applyWrites. Replicas share it through a

@@ -61,10 +61,11 @@ const (
 	holdsRestoredSenders
 	allowsInterleaving // from topology.ClusterVersion6 on
 	holdsMergeTags     // likewise
+	mergesStreams      // from topology.ClusterVersion7 on
 	replicaDeltasShift = 6
 )
 
-func newWriteOptions(senders []SenderID, instruments []uint64, mergeTags []MergeTag, replicaDeltas topology.ReplicaDeltas, isRestore, mayInterleave bool) writeOptions {
+func newWriteOptions(senders []SenderID, instruments []uint64, mergeTags []MergeTag, replicaDeltas topology.ReplicaDeltas, isRestore, mayInterleave, isMerging bool) writeOptions {
 	options := writeOptions(replicaDeltas) << replicaDeltasShift
 	if len(senders) > 0 {
 		options |= holdsSenders
@@ -80,6 +81,9 @@ func newWriteOptions(senders []SenderID, instruments []uint64, mergeTags []Merge
 	}
 	if mayInterleave {
 		options |= allowsInterleaving
+	}
+	if isMerging {
+		options |= mergesStreams
 	}
 	return options
 }
@@ -106,6 +110,7 @@ type writeCommand struct {
 	replicaDeltas topology.ReplicaDeltas
 	isRestore     bool
 	mayInterleave bool
+	mergesStreams bool
 	// isElected is set for the due samples of an election. No log has it.
 	isElected bool
 }
@@ -120,7 +125,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	if kind == kindWrite3 {
-		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeTags, w.replicaDeltas, w.isRestore, w.mayInterleave)))
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeTags, w.replicaDeltas, w.isRestore, w.mayInterleave, w.mergesStreams)))
 	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -156,7 +161,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 		decoder.Failf("flags %#x in a write of kind %d", w.flags, kind)
 	}
 	w.replicaDeltas, w.isRestore, w.keys = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, decodeKeys(decoder)
-	w.mayInterleave = options&allowsInterleaving != 0
+	w.mayInterleave, w.mergesStreams = options&allowsInterleaving != 0, options&mergesStreams != 0
 	start, count := len(w.values), decodeValueCount(decoder)
 	w.values = slices.Grow(w.values, count)[:start+count]
 	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]

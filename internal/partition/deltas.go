@@ -34,7 +34,7 @@ func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
 func (a *appender) placeDelta(index int) {
 	write, oldestTime := a.write, a.replica.GetOldestAcceptedTime()
 	added := write.newDeltaRecord(index)
-	if added.Timestamp < oldestTime {
+	if a.acknowledgeSummedDelta(index) || write.mergesStreams && a.addToSum(index) || added.Timestamp < oldestTime {
 		return
 	}
 	id, table := write.references[index], &a.replica.deltas
@@ -42,9 +42,7 @@ func (a *appender) placeDelta(index int) {
 	if placement == delta.Added && record.Timestamp != added.Timestamp {
 		// A new record of this write may be at the timestamp of a restored sample, which can be this delta.
 		table.Remove(id, record.Timestamp)
-		a.appendFloatsBefore(index)
-		a.confirmDeltas()
-		a.recordedIndexes, a.redundantIndexes = a.recordedIndexes[:0], a.redundantIndexes[:0]
+		a.confirmDeltasBefore(index)
 		record, placement = table.Place(id, added, oldestTime)
 	}
 	switch {
@@ -65,6 +63,12 @@ func (a *appender) moveSample(index int, timestamp int64) {
 		a.replica.store.ReleasePreloadedSamples() // They cover only the timestamps of the command.
 		a.write.timestamps[index] = timestamp
 	}
+}
+
+func (a *appender) confirmDeltasBefore(index int) {
+	a.appendFloatsBefore(index)
+	a.confirmDeltas()
+	a.recordedIndexes, a.redundantIndexes = a.recordedIndexes[:0], a.redundantIndexes[:0]
 }
 
 // confirmDeltas follows the appending of the placed deltas. It keeps the new records of only the samples that were new to the store.

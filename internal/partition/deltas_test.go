@@ -87,6 +87,7 @@ type deltaHistory struct {
 	*pairTest
 	random        *rand.Rand
 	hasStartTimes bool
+	mergesStreams bool
 	acknowledged  map[int64]bool // by index
 }
 
@@ -102,6 +103,7 @@ func (h *deltaHistory) applyDeltas(list []testDelta, senders []SenderID) *WriteR
 	}
 	samples, encoder := newSamples(UsesVersion3, converted...), new(WriteEncoder)
 	samples.Deltas, samples.Senders, samples.ReplicaDeltas = tags, senders, h.replicaDeltas
+	samples.MergesStreams = h.mergesStreams
 	result, _ := applyCommand(h.local, encoder.Encode(&samples, encoder.FindNewSeries(h.local, &samples))).(*WriteResult)
 	return cmp.Or(result, new(WriteResult))
 }

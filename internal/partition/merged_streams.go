@@ -34,29 +34,58 @@ func (s *senderStreams) refuseCollisions(write *writeCommand, outcomes []store.O
 	for index, tag := range write.mergeTags {
 		id, timestamp := write.references[index], write.timestamps[index]
 		isChecked := tag != 0 && write.getDeltaTag(index) == 0 && outcomes[index] == store.Saved && id != store.NoSeries && timestamp >= oldestTime
-		if isChecked && !s.getOrCreateTable(write.getSender(index)).admitMergedSample(id, tag, timestamp) {
+		if isChecked && !s.getOrCreateTable(write.getSender(index)).admitMergedSample(id, tag, timestamp, write.mergesStreams) {
 			outcomes[index] = collided
 		}
 	}
 }
 
+// The fingerprint of an ownership of senderStreams has three fields. Only a write with mergesStreams sets the first two.
+//
+//	| 1 + the age of the first sample, or 0: 31 bits | hasFixedStart | the hash of the MergeTag: 32 bits |
+const (
+	// hasFixedStart is set once a sample of the stream has started before its previous one.
+	hasFixedStart = 1 << 32
+	firstAgeShift = 33
+)
+
+// setFirstSample takes the MergeTag of a sample that precedes all others of o.
+func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart bool) {
+	o.minTime, o.fingerprint = timestamp, o.fingerprint&(1<<firstAgeShift-1)
+	if recordsStart && tag.getAge() < math.MaxInt32 {
+		o.fingerprint |= uint64(tag.getAge()+1) << firstAgeShift
+	}
+}
+
+// startsAfter is false if the start of the stream is not known.
+func (o ownership) startsAfter(timestamp int64) bool {
+	age := int64(o.fingerprint>>firstAgeShift) - 1
+	return age >= 0 && o.minTime-age > timestamp
+}
+
 // admitMergedSample is admitSample for senderStreams, whose ownerships are disjoint but can be under a lookback apart.
-func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, timestamp int64) bool {
+func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, timestamp int64, recordsStart bool) bool {
 	spans, added := t.getOwnerships(id), ownership{uint64(tag.getHash()), timestamp, timestamp}
-	isOwn := func(span ownership) bool { return span.fingerprint == added.fingerprint }
-	next := countOwnershipsThrough(spans, timestamp)
+	isOwn := func(span ownership) bool { return uint32(span.fingerprint) == tag.getHash() }
+	mayMoveItsStart := func(span ownership) bool { return isOwn(span) && span.fingerprint&hasFixedStart == 0 }
+	next, startTime := countOwnershipsThrough(spans, timestamp), timestamp-tag.getAge()
 	switch hasPrevious, hasNext := next > 0, next < len(spans); {
 	case hasPrevious && isOwn(spans[next-1]):
-		spans[next-1].maxTime = max(spans[next-1].maxTime, timestamp)
+		own := &spans[next-1]
+		if recordsStart && timestamp > own.maxTime && startTime < own.maxTime {
+			own.fingerprint |= hasFixedStart
+		}
+		own.maxTime = max(own.maxTime, timestamp)
 	case hasPrevious && timestamp <= spans[next-1].maxTime:
 		return false
 	case hasNext && isOwn(spans[next]):
-		spans[next].minTime = timestamp
-	case hasNext && spans[next].collidesWith(added):
+		spans[next].setFirstSample(tag, timestamp, recordsStart)
+	case hasNext && spans[next].collidesWith(added) && !spans[next].startsAfter(timestamp):
 		return false
-	case hasPrevious && timestamp < spans[next-1].maxTime+topology.LookbackDelta && (timestamp-tag.getAge() <= spans[next-1].maxTime || slices.ContainsFunc(spans, isOwn)):
+	case hasPrevious && timestamp < spans[next-1].maxTime+topology.LookbackDelta && (startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)):
 		return false // Streams whose start moves with each point must not alternate.
 	default:
+		added.setFirstSample(tag, timestamp, recordsStart)
 		t.setOwnerships(id, slices.Insert(spans, next, added))
 	}
 	return true

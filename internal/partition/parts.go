@@ -16,7 +16,7 @@ func (s *Samples) GetClass() uint64 {
 	if s.HasRepeats || s.Flags&(FromArchive|store.Imported) != 0 {
 		return 0
 	}
-	options := newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)
+	options := newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave, s.MergesStreams)
 	class := 1 | uint64(min(len(s.Histograms), 1))<<1 | uint64(addDeltaFlag(s.Flags, s.Deltas))<<8 | uint64(options)<<16
 	if len(s.Deltas) > 0 { // CheckDeltaCapacity admits a whole write for its oldest sample.
 		class |= uint64(uint8(s.Timestamps[0]/awaitedSpan)) << 24

@@ -35,6 +35,8 @@ type Samples struct {
 	IsRestore bool
 	// MayInterleave is that of pair.ImportedRun. It needs topology.ClusterVersion6.
 	MayInterleave bool
+	// MergesStreams is set if several OTLP streams can share a series. It needs topology.ClusterVersion7; see delta_sums.go.
+	MergesStreams bool
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -68,7 +70,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)))
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave, s.MergesStreams)))
 	encodeRuns(encoder, s.Senders, 0)
 	encodeRuns(encoder, s.Instruments, 0)
 	encodeRuns(encoder, s.MergeTags, 0)
@@ -97,6 +99,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
 	s.MergeTags = appendOptionalRuns(decoder, s.MergeTags[:0], count, options&holdsMergeTags != 0)
 	s.ReplicaDeltas, s.IsRestore, s.MayInterleave = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, options&allowsInterleaving != 0
+	s.MergesStreams = options&mergesStreams != 0
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
 		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
@@ -144,7 +147,7 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
 		instruments: samples.Instruments, mergeTags: samples.MergeTags, replicaDeltas: samples.ReplicaDeltas,
-		isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave,
+		isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave, mergesStreams: samples.MergesStreams,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)

@@ -46,6 +46,17 @@ func (p StatePart) GetMinVersion() topology.ClusterVersion {
 	}
 }
 
+// GetMinStateVersion returns the first cluster version that can restore a validated state.
+func GetMinStateVersion(encoded []byte) topology.ClusterVersion {
+	state, _ := decodeSenderState(encoded)
+	for index := 1; index < len(state.records); index++ {
+		if state.records[index].Timestamp == state.records[index-1].Timestamp {
+			return topology.ClusterVersion7
+		}
+	}
+	return state.part.GetMinVersion()
+}
+
 type senderState struct {
 	part       StatePart
 	ownerships []ownership
@@ -180,16 +191,12 @@ func (r *Replica) restoreSenderState(id store.SeriesID, state *senderState, repl
 			liveSenders = append(liveSenders, record.Sender)
 		}
 	}
-	for _, record := range state.records {
-		if fingerprint := r.instruments.restored.findFingerprint(id, record.GetEnd()); fingerprint != 0 &&
-			r.instruments.hasCollision(id, ownership{fingerprint, record.Timestamp, record.Timestamp}) {
-			continue
-		}
+	r.deltas.RestoreRecords(id, slices.DeleteFunc(state.records, func(record delta.Record) bool {
+		fingerprint := r.instruments.restored.findFingerprint(id, record.GetEnd())
 		// Another replica's delta can measure the same interval. Without a record, deduplicateImportedRun compares the two.
-		if !slices.ContainsFunc(liveSenders, func(sender SenderID) bool { return sender != record.Sender }) {
-			r.deltas.Restore(id, record, oldestTime)
-		}
-	}
+		return fingerprint != 0 && r.instruments.hasCollision(id, ownership{fingerprint, record.Timestamp, record.Timestamp}) ||
+			slices.ContainsFunc(liveSenders, func(sender SenderID) bool { return sender != record.Sender })
+	}), oldestTime)
 	if !state.pair.IsEmpty() {
 		if !r.pairs.IsStarted() {
 			r.pairs.Start()

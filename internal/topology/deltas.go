@@ -89,3 +89,7 @@ func (i DeltaIndex) IsEmpty() bool { return len(i.Names) == 0 && !i.HasMarkers }
 // IdentitySwitchDocument, from ClusterVersion6 on, holds the time from which the identities of the OTLP
 // points of an upgraded cluster cover the labels that a write removes, in decimal Unix milliseconds.
 const IdentitySwitchDocument = "otlp-identity-switch"
+
+// MergeSwitchDocument, from ClusterVersion7 on, holds the time from which the partitions of an upgraded
+// cluster add up the OTLP deltas of merged streams, each under its own identity, in decimal Unix milliseconds.
+const MergeSwitchDocument = "otlp-merge-switch"

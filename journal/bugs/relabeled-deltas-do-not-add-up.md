@@ -6,4 +6,4 @@
 - **Fix:** Over four deltas of one series and interval in an export are added up into one, whose identity covers all of theirs. In an upgraded cluster that starts at the identity switch, so a resend is treated like its original. A delta of which the rules discard a label has no fingerprint.
 - **Rejected or failed:** Adding up all merged deltas: `TestRelabelingKeepsEveryDeltaAndItsTemporality` resends a few in other groupings, which separate samples survive.
 - **Test:** `TestRelabeledDeltasOfManyStreamsAddUp` in test/tenants.
-- **Cost:** A sum counts once only if its resend has the same points, as the retries of OTLP senders do. Over 17 exports with one series and millisecond are still refused, and so are over 17 merged deltas of a pair, whose replicas can group them differently.
+- **Cost:** A sum counts once only if its resend has the same points, as the retries of OTLP senders do. Over 17 exports with one series and millisecond are still refused, and so are over 17 merged deltas of a pair, whose replicas can group them differently. So [the partition now adds them up](sums-of-merged-deltas-have-no-identity.md).

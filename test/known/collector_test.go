@@ -17,14 +17,6 @@ func formatExport(resourceAttributes, metric string) string {
 		{"key": "service.instance.id", "value": {"stringValue": "a"}}` + resourceAttributes + `]}, "scopeMetrics": [{"metrics": [` + metric + `]}]}]}`
 }
 
-// The Collector's statsd receiver exports one point for each client, with equal attributes and times.
-func TestEqualDeltasOfOneExportCountOnce(t *testing.T) {
-	nodeURL, end := startNode(t)
-	point := fmt.Sprintf(`{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "20"}`, (end-10_000)*1e6, end*1e6)
-	postBody(t, nodeURL+otlpPath, formatExport("", fmt.Sprintf(`{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [%s, %[1]s, %[1]s]}}`, point)))
-	expectBug(t, 60, 20, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
-}
-
 // The Collector's prometheus receiver takes resource attributes from the scraped target_info, which a failed scrape lacks.
 func TestFailedScrapeSplitsATargetOfTheCollector(t *testing.T) {
 	nodeURL, end := startNode(t)

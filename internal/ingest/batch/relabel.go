@@ -124,10 +124,15 @@ func (b *Batch) hashDiscardedLabels(source, result Span) (hash uint32) {
 		}
 		isKept := hasKept && bytes.Equal(keptName, name) && bytes.Equal(keptValue, value)
 		if !isKept && string(name) != ScopeVersionLabel && string(name) != ScopeSchemaURLLabel {
-			hash += uint32(xxh3.HashSeed(value, xxh3.Hash(name)))
+			hash += HashDiscardedLabel(wire.BorrowString(name), wire.BorrowString(value))
 		}
 	}
 	return hash
+}
+
+// HashDiscardedLabel returns what one label adds to Row.DiscardedLabels.
+func HashDiscardedLabel(name, value string) uint32 {
+	return uint32(xxh3.HashStringSeed(value, xxh3.HashString(name)))
 }
 
 func (b *Batch) addLabelsExcept(key Span, isExcluded func(name []byte) bool) (hasExcluded bool) {

@@ -34,8 +34,8 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 				if result := RelabelSeries(builder, source, b.tenant, rules); result.IsEmpty() {
 					series.Partition = droppedPartition
 				} else if !labels.Equal(source, result) {
-					// A rule that sets a replica label declares that the labels which it discards tell replicas apart.
-					if series = b.BindLabels(result); series.Sender == 0 {
+					// Stored identities of deltas omit the labels that are discarded beside a new replica label. They cover the whole source.
+					if series = b.BindLabels(result); series.Sender == 0 || source.Get(topology.TemporalityLabel) != topology.DeltaTemporality {
 						discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
 					}
 				}

@@ -52,14 +52,24 @@ func isAmbiguousValue(value pcommon.Value) bool {
 	return value.Type() == pcommon.ValueTypeMap || value.Type() == pcommon.ValueTypeBytes
 }
 
-// hashPointAttributes ignores the order of attributes, and replica labels.
-func (r *Request) hashPointAttributes(attributes pcommon.Map) (hash uint64) {
-	for name, value := range attributes.All() {
-		if !r.translateName(name).isReplica {
-			hash += hashPointAttribute(name, value.Type(), value.AsString())
-		}
+// attributeHashes ignore the order of attributes, and replica labels. ofSender is the part of all from those that can name a sender.
+type attributeHashes struct{ all, ofSender uint64 }
+
+func (h *attributeHashes) addAttribute(name string, translated translatedName, valueType pcommon.ValueType, text string) {
+	if translated.isReplica {
+		return
 	}
-	return hash
+	hash := hashPointAttribute(name, valueType, text)
+	if h.all += hash; translated.canNameSender {
+		h.ofSender += hash
+	}
+}
+
+func (r *Request) hashPointAttributes(attributes pcommon.Map) (hashes attributeHashes) {
+	for name, value := range attributes.All() {
+		hashes.addAttribute(name, r.translateName(name), value.Type(), value.AsString())
+	}
+	return hashes
 }
 
 func hashPointAttribute(name string, valueType pcommon.ValueType, text string) uint64 {
@@ -101,13 +111,26 @@ func hashAttributeSource(name string, valueType pcommon.ValueType, text string) 
 type Delta struct {
 	// Identity differs between the deltas of one series, and is equal for a resend.
 	Identity uint64
+	// CopyIdentity is Identity without the attributes that can name a replica of a pair; see Options.SenderLabels.
+	CopyIdentity uint64
 	// Duration is the number of milliseconds from the start to the timestamp of the rows, or -1 if the delta has no interval.
 	Duration int64
+	// Message is positive, and differs between the Metric messages of a request.
+	Message uint64
+	// HasSeveralWriters is set if the scope exports one stream once for each of several inputs.
+	HasSeveralWriters bool
 }
 
 func (p *point) describeDelta(attributeHash uint64) Delta {
 	start := p.start
-	delta := Delta{Identity: hashTexts(p.hash+attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
+	hashDelta := func(attributeHash uint64) uint64 {
+		return hashTexts(p.hash+attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16))
+	}
+	delta := Delta{Identity: hashDelta(attributeHash), Duration: -1}
+	if delta.CopyIdentity = delta.Identity; p.attributeHashes.ofSender != 0 {
+		delta.CopyIdentity = hashDelta(attributeHash - p.attributeHashes.ofSender)
+	}
+	delta.Message, delta.HasSeveralWriters = p.messageNumber, p.scope.hasSeveralWriters
 	if start != 0 && start < p.end {
 		delta.Duration = p.timestamp - int64(start/nanosecondsPerMillisecond)
 	}

@@ -3,6 +3,7 @@ package otlp
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -33,7 +34,12 @@ type scope struct {
 	typeHash uint64
 	// labelBytes estimates the labels that each series gets from the scope.
 	labelBytes int
+	// hasSeveralWriters is that of Delta.
+	hasSeveralWriters bool
 }
+
+// multiWriterComponents of the Collector aggregate each client or input by itself, and give the results equal resources and times.
+var multiWriterComponents = []string{"statsdreceiver", "countconnector", "sumconnector"}
 
 func newScope(source pmetric.ScopeMetrics) *scope {
 	s := &scope{InstrumentationScope: source.Scope(), schemaURL: source.SchemaUrl()}
@@ -42,6 +48,7 @@ func newScope(source pmetric.ScopeMetrics) *scope {
 		s.hash += hashAttribute(name, value)
 	}
 	s.labelBytes = 3*(labelBytes+len(scopeLabelPrefix)) + len(s.Name()) + len(s.Version()) + len(s.schemaURL) + measureAttributes(s.Attributes())
+	s.hasSeveralWriters = s.isCollectorComponent() && slices.Contains(multiWriterComponents, path.Base(s.Name()))
 	return s
 }
 
@@ -158,6 +165,8 @@ func exportAttributes(attributes pcommon.Map, isColliding func(name string, valu
 type translatedName struct {
 	label                 string
 	isReplica, isPromoted bool
+	// canNameSender is set for promotedLabels and Options.SenderLabels.
+	canNameSender bool
 }
 
 // maxCachedNames bounds Request.names, whose memory is not charged.
@@ -167,7 +176,8 @@ func (r *Request) translateName(attribute string) translatedName {
 	name, isCached := r.names[attribute]
 	if !isCached {
 		label := getLabelName(attribute)
-		name = translatedName{label, r.output.IsReplicaLabel([]byte(label)), slices.Contains(promotedLabels, label)}
+		isPromoted := slices.Contains(promotedLabels, label)
+		name = translatedName{label, r.output.IsReplicaLabel([]byte(label)), isPromoted, isPromoted || slices.Contains(r.options.SenderLabels, label)}
 		if len(r.names) < maxCachedNames {
 			r.names[attribute] = name
 		}

@@ -101,7 +101,7 @@ func (r *Request) newLegacyStream(p *point, hashes *legacyInstrument) legacyStre
 		p.data.Attributes().CopyTo(attributes)
 	}
 	p.exportLegacyAttributes(attributes)
-	p.legacy.attributeHash = r.hashPointAttributes(attributes)
+	p.legacy.attributeHash = r.hashPointAttributes(attributes).all
 	s := legacyStream{
 		point: p, legacyInstrument: hashes, ownership: Ownership{Job: hashes.jobHash, Owner: p.hash},
 		seriesHash: hashes.familyHash, streamHash: hashTexts(p.hash, p.scope.Version(), strconv.FormatBool(p.isDelta)),

@@ -25,8 +25,8 @@ type labelLayout struct {
 }
 
 type layoutAttribute struct {
-	index     int // of labelLayout.labels
-	isReplica bool
+	index int // of labelLayout.labels
+	translatedName
 	// textHash is the hashAttributeSource of most strings.
 	textHash uint64
 }
@@ -113,7 +113,7 @@ func (c *layoutCache) buildLayout(r *Request, boundLabel string, attributes []at
 	}
 	for _, source := range attributes {
 		name := r.translateName(source.name)
-		l.attributes = append(l.attributes, layoutAttribute{findIndex(name.label), name.isReplica, hashAttributeSource(source.name, pcommon.ValueTypeStr, "text")})
+		l.attributes = append(l.attributes, layoutAttribute{findIndex(name.label), name, hashAttributeSource(source.name, pcommon.ValueTypeStr, "text")})
 	}
 	return l
 }

@@ -49,21 +49,31 @@ type Request struct {
 	// RejectedPointCount counts the data points that Parse and Translate have refused.
 	RejectedPointCount int
 
-	output      *batch.Batch
-	points      []point
-	memoryLimit int64
-	names       map[string]translatedName // by attribute
-	plain       plainDecoder
+	output  *batch.Batch
+	points  []point
+	options Options
+	names   map[string]translatedName // by attribute
+	plain   plainDecoder
+	// messageCount counts the calls of takeMessageNumber.
+	messageCount uint64
 }
 
-// Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.
-func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error) {
-	return e.parseRequest(output, memoryLimit, memoryLimit/2-bodyExpansion*int64(len(output.Buffer)))
+// Options modify Parse.
+type Options struct {
+	// MemoryLimit is the most that the batch can hold.
+	MemoryLimit int64
+	// SenderLabels are those from which a relabeling rule derives a replica label.
+	SenderLabels []string
+}
+
+// Parse parses the request in output.Buffer.
+func (e Encoding) Parse(output *batch.Batch, options Options) (*Request, error) {
+	return e.parseRequest(output, options, options.MemoryLimit/2-bodyExpansion*int64(len(output.Buffer)))
 }
 
 // parseRequest decodes plain metrics while output holds under maxPlainBytes.
-func (e Encoding) parseRequest(output *batch.Batch, memoryLimit, maxPlainBytes int64) (*Request, error) {
-	r := &Request{output: output, memoryLimit: memoryLimit, names: map[string]translatedName{}}
+func (e Encoding) parseRequest(output *batch.Batch, options Options, maxPlainBytes int64) (*Request, error) {
+	r := &Request{output: output, options: options, names: map[string]translatedName{}}
 	r.plain.request, r.plain.maxBytes = r, maxPlainBytes
 	if err := r.addBody(e); output.Err() != nil {
 		return nil, output.Err()
@@ -86,7 +96,7 @@ func newMalformedError(encoding Encoding, err error) error {
 
 // getPartBytes precedes the first row. extra_label copies each key, and a growing buffer is copied too.
 func (r *Request) getPartBytes() int {
-	return max(int(r.memoryLimit-r.output.GetUsedBytes())/3, minPartBytes)
+	return max(int(r.options.MemoryLimit-r.output.GetUsedBytes())/3, minPartBytes)
 }
 
 // addBody passes pdata the request without its metrics, and then each metric that is not plain.

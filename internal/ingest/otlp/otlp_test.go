@@ -43,7 +43,7 @@ func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejected
 
 // decodeWithRegistry gives the labels of release 7a90b46, unless registry is nil.
 func decodeWithRegistry(t *testing.T, encoding Encoding, output *batch.Batch, registry Registry) (rejectedCount int, err error) {
-	request, err := encoding.Parse(output, 1<<40)
+	request, err := encoding.Parse(output, Options{MemoryLimit: 1 << 40})
 	if err == nil && registry != nil {
 		err = request.ApplyLabelSwitch(t.Context(), math.MaxInt64, registry)
 	}

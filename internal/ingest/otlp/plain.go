@@ -124,6 +124,7 @@ func (d *plainDecoder) addMetric(owner *resource, parent *scope, message []byte)
 	}
 	added := &d.instruments[0]
 	named.Help, source.hash, source.plain = m.help, hashInstrument(parent, m.name, m.unit, m.metricType), &added.plainMetric
+	source.messageNumber = d.request.takeMessageNumber()
 	*added, d.instruments = plainInstrument{source, plainMetric{named, message}}, d.instruments[1:]
 	names := seriesNames{family: named.name}
 	if m.metricType == pmetric.MetricTypeHistogram || m.metricType == pmetric.MetricTypeSummary {
@@ -196,7 +197,7 @@ func (d *plainDecoder) addPoint(source *instrument, index, keyBytes int, names *
 		switch layout.labels[target.index].Value = added.text; {
 		case target.isReplica:
 		case source.isDelta:
-			p.attributeHash += hashPointAttribute(added.name, added.valueType, added.text)
+			p.attributeHashes.addAttribute(added.name, target.translatedName, added.valueType, added.text)
 		case added.valueType != pcommon.ValueTypeStr:
 			p.fingerprint += hashAttributeSource(added.name, added.valueType, "")
 		case added.text == "" || strings.Contains(added.text, valueSeparator):

@@ -152,7 +152,7 @@ func drawMetrics(t *rapid.T) pmetric.Metrics {
 func describeRequest(encoding Encoding, body []byte, maxPlainBytes int64) (result []string, plainCount int) {
 	output := batchtest.NewBatch(body)
 	output.SetReplicaLabels([]string{"__replica__"})
-	parsed, err := encoding.parseRequest(output, 1<<30, maxPlainBytes)
+	parsed, err := encoding.parseRequest(output, Options{MemoryLimit: 1 << 30}, maxPlainBytes)
 	if err != nil || parsed.Translate(context.Background(), nil, func(points []PointRows) error {
 		result = append(result, fmt.Sprint(points))
 		return nil

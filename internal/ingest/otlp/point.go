@@ -29,6 +29,8 @@ type instrument struct {
 	familyName string // set once the batch has the metadata
 	// hash covers scope.hash, and the name, unit and type.
 	hash uint64
+	// messageNumber is Delta.Message.
+	messageNumber uint64
 }
 
 // dataPoint is any of pmetric's data point types.
@@ -45,9 +47,10 @@ type point struct {
 	data dataPoint // nil if the instrument is plain
 	// firstSample is the index of the first of its sampleCount elements of plainDecoder.samples.
 	firstSample int
-	// fingerprint and attributeHash are set before the translation, the latter only for a delta.
-	fingerprint, attributeHash uint64
-	start                      pcommon.Timestamp
+	// fingerprint and attributeHashes are set before the translation, the latter only for a delta.
+	fingerprint     uint64
+	attributeHashes attributeHashes
+	start           pcommon.Timestamp
 	// end is the timestamp of data, and timestamp that of its samples, in milliseconds.
 	end       pcommon.Timestamp
 	timestamp int64
@@ -71,8 +74,14 @@ func newPoint(source *instrument, start, end pcommon.Timestamp, isStale bool) po
 	return point{instrument: source, start: start, end: end, timestamp: int64(end) / nanosecondsPerMillisecond, isStale: isStale}
 }
 
+func (r *Request) takeMessageNumber() uint64 {
+	r.messageCount++
+	return r.messageCount
+}
+
 func (r *Request) addMetric(owner *resource, parent *scope, metric pmetric.Metric) {
 	source := &instrument{resource: owner, scope: parent, metric: metric, hash: hashInstrument(parent, metric.Name(), metric.Unit(), metric.Type())}
+	source.messageNumber = r.takeMessageNumber()
 	const cumulative = pmetric.AggregationTemporalityCumulative
 	switch metric.Type() {
 	case pmetric.MetricTypeGauge:

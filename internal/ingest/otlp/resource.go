@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"panedb/internal/ingest/batch"
 	"panedb/internal/topology"
 )
 
@@ -58,6 +59,8 @@ type resource struct {
 	labelBytes int
 	// typeHash is hashAmbiguousTypes of the attributes.
 	typeHash uint64
+	// scrapedLabels is that of PointRows.
+	scrapedLabels uint32
 	// targetInfo is empty if the resource has none, and nil before its translation.
 	targetInfo *labels.Labels
 }
@@ -84,10 +87,22 @@ func (r *Request) newResource(attributes pcommon.Map, hashesService bool) *resou
 	if sum != 0 {
 		result.hash = strconv.FormatUint(sum, 16)
 	}
+	if isScrapeTarget(attributes) {
+		result.scrapedLabels = batch.HashDiscardedLabel(resourceHashLabel, result.hash)
+	}
 	result.addLabel(model.JobLabel, result.job)
 	result.addLabel(model.InstanceLabel, result.instance)
 	result.addLabel(resourceHashLabel, result.hash)
 	return result
+}
+
+// isScrapeTarget recognizes the attributes that the Collector's prometheus receiver gives every target, now or in earlier releases.
+func isScrapeTarget(attributes pcommon.Map) bool {
+	hasAttribute := func(name string) bool {
+		_, isSet := attributes.Get(name)
+		return isSet
+	}
+	return (hasAttribute("url.scheme") && hasAttribute("server.port") || hasAttribute("http.scheme") && hasAttribute("net.host.port")) && hasAttribute(serviceInstance)
 }
 
 func (r *resource) addLabel(name, value string) {

@@ -51,6 +51,8 @@ type PointRows struct {
 	Fingerprint uint64
 	// TypeHash differs between the resources and scopes that differ only in the types of their attributes. It is mostly 0.
 	TypeHash uint64
+	// ScrapedLabels is the batch.Row.DiscardedLabels of a scraped target that loses only the hash of its resource, and 0 for any other resource.
+	ScrapedLabels uint32
 	// StartTime is that of the point in Unix milliseconds, or 0 if it has none.
 	StartTime int64
 	// IsLegacy is set if the rows have the labels of release 7a90b46.
@@ -143,7 +145,7 @@ func (t *translation) allocatePart(points []point) {
 
 func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
 	if p.fingerprint = t.computeFingerprint(p); p.isDelta {
-		p.attributeHash = t.hashPointAttributes(p.data.Attributes())
+		p.attributeHashes = t.hashPointAttributes(p.data.Attributes())
 	}
 	rows := p.describeRows()
 	t.setLabels(p)
@@ -165,8 +167,9 @@ func (t *translation) addPlainPoint(ctx context.Context, p *point) {
 
 func (p *point) describeRows() PointRows {
 	rows := PointRows{Fingerprint: p.fingerprint, TypeHash: p.resource.typeHash + 3*p.scope.typeHash, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
+	rows.ScrapedLabels = p.resource.scrapedLabels
 	if rows.StartTime = int64(p.start / nanosecondsPerMillisecond); p.isDelta {
-		rows.Delta = p.describeDelta(p.attributeHash)
+		rows.Delta = p.describeDelta(p.attributeHashes.all)
 	}
 	return rows
 }

@@ -63,12 +63,22 @@ func Search(records []Record, timestamp int64) (index int, isEqual bool) {
 
 // Find returns the one of the ascending records that has end and the identity of tag, or nil.
 func Find(records []Record, end int64, tag Tag) *Record {
-	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
-		if records[index].Tag.getIdentity() == tag.getIdentity() {
+	first, _ := Search(records, end)
+	for records = records[first:]; len(records) > 0 && records[0].Timestamp <= end+MaxShift; {
+		length := 1
+		if len(records) > 1 && records[1].Timestamp == records[0].Timestamp {
+			length, _ = Search(records, records[0].Timestamp+1)
+		}
+		if index, isFound := slices.BinarySearchFunc(records[:length], tag.getIdentity(), compareIdentity); isFound {
 			return &records[index]
 		}
+		records = records[length:]
 	}
 	return nil
+}
+
+func compareIdentity(record Record, identity uint32) int {
+	return cmp.Compare(record.Tag.getIdentity(), identity)
 }
 
 // FindCopy returns the one of the ascending records that another sender has delivered for added, whose Timestamp is its end.

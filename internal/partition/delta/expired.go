@@ -57,8 +57,13 @@ func (s *ExpiredSet) IsUnsaved(id store.SeriesID, end int64, tag Tag) bool {
 	if len(s.keys) == maxExpiredCount {
 		firstSecond++
 	}
-	_, isFound := slices.BinarySearch(s.keys, key)
-	return !isFound && key>>32 >= firstSecond
+	return key>>32 >= firstSecond && !s.Contains(id, end, tag)
+}
+
+// Contains reports whether the set has the delta of a series with end and the identity of tag.
+func (s *ExpiredSet) Contains(id store.SeriesID, end int64, tag Tag) bool {
+	_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, end, tag))
+	return isFound
 }
 
 // GetSizeBytes returns the memory of the set.

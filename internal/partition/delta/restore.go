@@ -6,6 +6,22 @@ import (
 	"panedb/internal/store"
 )
 
+// RestoreRecords calls Restore for each sample of the ascending sources, which it may change.
+func (t *Table) RestoreRecords(id store.SeriesID, sources []Record, oldestTime int64) {
+	for len(sources) > 0 {
+		length := 1
+		for length < len(sources) && sources[length].Timestamp == sources[0].Timestamp {
+			length++
+		}
+		if length == 1 {
+			t.Restore(id, sources[0], oldestTime)
+		} else {
+			t.restoreSum(id, sources[:length], oldestTime)
+		}
+		sources = sources[length:]
+	}
+}
+
 // Restore adds a record of another cluster, before its sample arrives. If another delta has its timestamp
 // here, or it is saved here already, FindRestored gives the timestamp for that sample. A repeated call changes nothing.
 func (t *Table) Restore(id store.SeriesID, source Record, oldestTime int64) {

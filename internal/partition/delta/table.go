@@ -55,7 +55,7 @@ func (t *Table) Place(id store.SeriesID, added Record, oldestTime int64) (Record
 		return *known, Known
 	}
 	index, _ := Search(records, added.Timestamp)
-	for ; index < len(records) && records[index].Timestamp == added.Timestamp; index++ {
+	for ; index < len(records) && records[index].Timestamp == added.Timestamp; index, _ = Search(records, added.Timestamp) {
 		if added.shift == MaxShift {
 			return added, Full
 		}
@@ -73,10 +73,11 @@ func cloneWithSlack(records []Record) []Record {
 	return append(slices.Grow([]Record(nil), len(records)*5/4+1), records...)
 }
 
-// Remove deletes the record of a series at timestamp.
+// Remove deletes the records of a series at timestamp.
 func (t *Table) Remove(id store.SeriesID, timestamp int64) {
 	if index, isFound := Search(t.records[id], timestamp); isFound {
-		t.setRecords(id, slices.Delete(t.records[id], index, index+1))
+		end, _ := Search(t.records[id], timestamp+1)
+		t.setRecords(id, slices.Delete(t.records[id], index, end))
 	}
 }
 

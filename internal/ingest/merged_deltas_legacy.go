@@ -18,14 +18,14 @@ type mergedDeltaKey struct {
 	timestamp, duration int64
 }
 
-// mergeDeltas follows identifyRows. It adds up the deltas of streams that have become one series by a change of their
-// labels, from switchTime on. The sum has an identity of its own, so a resend of the export counts once.
+// mergeLegacyDeltas adds up the deltas of streams that have become one series by a change of their labels, as release 4df59eb
+// does between the two switches. The sum has an identity of its own, so only a resend of the same points counts once.
 // The replicas of a pair can group the same deltas differently, so theirs stay separate.
-func (r *request) mergeDeltas(points []otlp.PointRows, switchTime int64) {
+func (r *request) mergeLegacyDeltas(points []otlp.PointRows, times switchTimes) {
 	var groups map[mergedDeltaKey][]int
 	for _, point := range points {
 		for index := point.Start; point.IsDelta && index < point.End; index++ {
-			if row := &r.batch.Rows[index]; row.DiscardedLabels != 0 && row.Sender == 0 && row.Timestamp >= switchTime && !row.IsDropped() {
+			if row := &r.batch.Rows[index]; row.DiscardedLabels != 0 && row.Sender == 0 && row.Timestamp >= times.identity && row.Timestamp < times.merge && !row.IsDropped() {
 				if groups == nil {
 					groups = map[mergedDeltaKey][]int{}
 				}
