@@ -2,9 +2,11 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
+	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 )
@@ -26,11 +28,46 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLabels map[string]string) (rejectedPointCount int, err error) {
-	parsed, err := encoding.Parse(&r.batch, otlp.Options{MemoryLimit: r.service.memory.getRequestLimit(), SenderLabels: r.listSenderLabels()})
-	if err != nil {
+	defer func() { r.deltaCounts = nil }()
+	options := otlp.Options{MemoryLimit: r.service.memory.getRequestLimit(), SenderLabels: r.listSenderLabels()}
+	body, unparsed := r.batch.Buffer, r.batch.MarkRows()
+	parsed, err := encoding.Parse(&r.batch, options)
+	if err == nil && r.batch.GetUsedBytes() <= options.MemoryLimit-options.MemoryLimit/translationDivisor {
+		return r.saveParsedOTLP(ctx, parsed, extraLabels)
+	} else if err != nil && !errors.Is(r.batch.Err(), batch.ErrRequestTooLarge) {
 		return 0, err
 	}
-	defer func() { r.deltaCounts = nil }()
+	r.batch.Restart(unparsed)
+	chunks := encoding.Divide(body, &r.batch, options)
+	if err := r.batch.Err(); err != nil {
+		return 0, err
+	} else if chunks == nil { // It is malformed or unusual.
+		r.batch.Restart(unparsed)
+		r.batch.Buffer = body
+		if parsed, err = encoding.Parse(&r.batch, options); err != nil {
+			return 0, err
+		}
+		return r.saveParsedOTLP(ctx, parsed, extraLabels)
+	}
+	// Nothing of a malformed request is saved.
+	if err := chunks.ParseEach(func(*otlp.Request) error { return ctx.Err() }); err != nil {
+		return 0, err
+	}
+	r.batch.Restart(r.batch.MarkRows())
+	err = chunks.ParseEach(func(chunk *otlp.Request) error {
+		count, err := r.saveParsedOTLP(ctx, chunk, extraLabels)
+		if rejectedPointCount += count; err != nil {
+			return err
+		}
+		return r.saveMetadata(ctx)
+	})
+	return rejectedPointCount, err
+}
+
+// A request is saved in chunks unless its parsed form leaves 1/translationDivisor of its memory limit.
+const translationDivisor = 8
+
+func (r *request) saveParsedOTLP(ctx context.Context, parsed *otlp.Request, extraLabels map[string]string) (rejectedPointCount int, err error) {
 	if err := r.applyLabelSwitch(ctx, parsed, extraLabels); err != nil {
 		return 0, err
 	}

@@ -181,6 +181,13 @@ func (b *Batch) DiscardRows(mark Mark) {
 	b.usedBytes, b.SeriesMajor = mark.usedBytes+int64(len(b.Metadata)*metadataBytes), false
 }
 
+// Restart takes the MarkRows from before any decoding. It returns the batch to that state, but without a buffer and an error.
+func (b *Batch) Restart(mark Mark) {
+	b.Metadata, b.Refusals, b.Dropped, b.err = nil, Refusals{}, DroppedCounts{}, nil
+	b.DiscardRows(Mark{usedBytes: mark.usedBytes})
+	b.Buffer = nil
+}
+
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 

@@ -22,11 +22,7 @@ func replaceNulls(body []byte) []byte {
 		switch body[index] {
 		case '"':
 			start := index + 1
-			for index = start; body[index] != '"'; index++ {
-				if body[index] == '\\' {
-					index++
-				}
-			}
+			index = findStringEnd(body, start)
 			name = body[start:index]
 		case '[':
 			listNames = append(listNames, name)

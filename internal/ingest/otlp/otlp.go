@@ -64,6 +64,8 @@ type Options struct {
 	MemoryLimit int64
 	// SenderLabels are those from which a relabeling rule derives a replica label.
 	SenderLabels []string
+	// messageNumbers has, in a chunk, the Delta.Message that each Metric message has in the whole request.
+	messageNumbers []uint64
 }
 
 // Parse parses the request in output.Buffer.
@@ -151,6 +153,7 @@ func (r *Request) addResource(source pmetric.ResourceMetrics, scopes [][]byte) e
 				return err
 			}
 			scopeMetrics.MoveTo(removed.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty())
+			r.messageCount += uint64(removed.MetricCount())
 			r.refusePoints(batch.TooManyLabels, removed.DataPointCount(), "a resource has %d attributes and its scope %d, and the limits are %d and %d",
 				attributes.Len(), count, maxAttributes, maxScopeAttributes)
 			continue

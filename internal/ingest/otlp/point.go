@@ -75,7 +75,9 @@ func newPoint(source *instrument, start, end pcommon.Timestamp, isStale bool) po
 }
 
 func (r *Request) takeMessageNumber() uint64 {
-	r.messageCount++
+	if r.messageCount++; r.messageCount <= uint64(len(r.options.messageNumbers)) {
+		return r.options.messageNumbers[r.messageCount-1]
+	}
 	return r.messageCount
 }
 
