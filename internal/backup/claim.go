@@ -28,6 +28,9 @@ var ErrRestoreUnfinished = errid.Define("restore-unfinished", errid.Invalid)
 // errClaimEnded reports that another run has finished, and has ended the claim and the leases of this one.
 var errClaimEnded = errors.New("another restore has finished during this one; run the command again")
 
+// errSamplesLost reports that the cluster may lack samples that this run has saved.
+var errSamplesLost = errors.New("a node was removed, or a log was recovered by force, during the restore")
+
 // restoreClaim is an unfinished restore.
 type restoreClaim struct {
 	BackupID string `json:"backupId"`
@@ -193,12 +196,14 @@ func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, _ *budget.R
 type claimHolder struct {
 	session
 	restoreClaim
-	isSupported, hasSentWrite bool
+	isSupported, hasSentWrite, abandonsRestore bool
+	// startEpoch precedes every change of the cluster by the run.
+	startEpoch epochInfo
 }
 
 func (s *targetSession) startClaim(ctx context.Context, epoch epochInfo, request claimRequest) (*claimHolder, error) {
-	holder := &claimHolder{session: s.withTenant(""), restoreClaim: request.Claim, isSupported: epoch.ClusterVersion >= topology.ClusterVersion6}
-	request.Step = claimStart
+	holder := &claimHolder{session: s.withTenant(""), restoreClaim: request.Claim, isSupported: epoch.ClusterVersion >= topology.ClusterVersion6, startEpoch: epoch}
+	request.Step, holder.abandonsRestore = claimStart, request.AbandonedID != ""
 	reply, err := holder.sendRequest(ctx, request)
 	holder.restoreClaim = reply
 	return holder, err
@@ -226,6 +231,15 @@ func (h *claimHolder) announceWrite(ctx context.Context) error {
 		err = errClaimEnded
 	}
 	h.hasSentWrite = err == nil
+	return err
+}
+
+// checkRecoveries returns errSamplesLost after a forced recovery since the start of the run, or if another cluster has the address.
+func (h *claimHolder) checkRecoveries(ctx context.Context) error {
+	epoch, err := h.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
+	if start := h.startEpoch; err == nil && (epoch.ClusterID != start.ClusterID || epoch.RemovedNodeCount != start.RemovedNodeCount || epoch.RecoveryGeneration > start.RecoveryGeneration) {
+		return errSamplesLost
+	}
 	return err
 }
 

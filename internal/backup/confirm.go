@@ -41,6 +41,31 @@ func (r *sampleRun) confirmAbandonedDeletions(ctx context.Context) (isPending ma
 	})
 }
 
+// confirmOrphanedDeletions confirms those that an abandoned restore has left in the tenants that this one has not restored. They keep all their samples.
+func (h *claimHolder) confirmOrphanedDeletions(ctx context.Context, workDirectory string) error {
+	if !h.abandonsRestore {
+		return nil
+	}
+	epoch, err := h.openEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
+	for name, rules := range epoch.listRules() {
+		var state recording.BackupState
+		if err == nil {
+			state, err = decodeRules(rules)
+		}
+		if err != nil || !slices.ContainsFunc(state.Deletions, func(pending recording.Deletion) bool { return pending.UnconfirmedBy != 0 }) {
+			continue
+		}
+		run := h.newSampleRun(name, h.LeaseIDs[0], workDirectory, pageSet{})
+		run.workDirectory = workDirectory
+		if _, run.plan, err = run.fetchPlan(ctx); err == nil {
+			err = run.confirmDeletions(ctx, func(pending recording.Deletion) ([]File, bool) {
+				return nil, !slices.Contains(run.plan.UnfinishedIDs, pending.UnconfirmedBy)
+			})
+		}
+	}
+	return err
+}
+
 // getPendingFiles returns the samples of a deletion of the backup, or nil for a negative index.
 func (r *sampleRun) getPendingFiles(index int) []File {
 	if index < 0 || index >= len(r.manifest.PendingFiles) {
@@ -80,7 +105,7 @@ func (r *sampleRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, p
 	}
 	defer func() { _ = os.RemoveAll(export.directory) }() // A failure leaves only temporary files.
 	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": int64(pending.ID), "last_pending_id": int64(pending.ID)}
-	selected, err := export.copySlices(ctx, "checking a pending deletion", r.listUninstalledPartitions(epoch.PartitionCount), parameters,
+	selected, err := export.copySlices(ctx, "checking a pending deletion", r.listSelectingPartitions(pending, epoch.PartitionCount), parameters,
 		max(pending.MinTime, pending.PendingFrom, extent.OldestTime), min(cmp.Or(pending.NewestTime, pending.MaxTime), extent.NewestTime))
 	if err != nil {
 		return err
@@ -89,7 +114,7 @@ func (r *sampleRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, p
 	if err != nil {
 		return err
 	}
-	refusal, err := r.sendPages(ctx, restoreOptions{labelSettings: epoch.LabelSettings, restoreID: r.options.restoreID, replacesSamples: true}, func(send func([]byte) error) error {
+	refusal, err := r.sendPages(ctx, restoreOptions{labelSettings: epoch.LabelSettings, restoreID: r.options.restoreID, replacesSamples: true, isFromClient: true}, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		for _, file := range selected {
 			if err := readSeries(export.directory, file, func(series Series) error {
@@ -106,13 +131,22 @@ func (r *sampleRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, p
 
 // omitSamples returns the samples that are not in sortedHashes. They have no sender, since they have passed deduplication.
 func omitSamples(series Series, sortedHashes []uint64, replicaLabels []string) Series {
-	kept := Series{Labels: series.Labels}
-	for index, hash := range appendSampleHashes(nil, series, replicaLabels) {
-		if _, found := slices.BinarySearch(sortedHashes, hash); !found {
-			kept.appendSample(series, index)
+	hashes := appendSampleHashes(nil, series, replicaLabels)
+	return series.selectSamples(func(index int) bool {
+		_, found := slices.BinarySearch(sortedHashes, hashes[index])
+		return !found
+	})
+}
+
+// selectSamples returns a copy, without a sender, of the samples for whose index isSelected holds.
+func (s Series) selectSamples(isSelected func(index int) bool) Series {
+	kept := Series{Labels: s.Labels}
+	for index := range s.Timestamps {
+		if isSelected(index) {
+			kept.appendSample(s, index)
 		}
 	}
-	if len(series.Histograms) == 0 {
+	if len(s.Histograms) == 0 {
 		kept.Histograms = nil
 	}
 	return kept

@@ -225,6 +225,9 @@ func (c *converter) convertTenant(ctx context.Context, set *partition.Set, reque
 	}
 	request.pendingID = 0
 	pages.Files = writeSlices(math.MinInt64, math.MaxInt64)
+	if err == nil {
+		pages.ClientFiles, err = c.convertClientSamples(ctx, set, request, namePrefix)
+	}
 	for _, request.statePart = range slices.Sorted(maps.Keys(stateFileNames)) {
 		minTime := c.backup.Watermark - c.backup.Lateness - recordedMargin - sliceWidth
 		if request.statePart == partition.AllOwnerships {

@@ -32,7 +32,9 @@ type installRun struct {
 	restoreID int64
 	layout    clusterLayout
 	// states has that of each partition.
-	states          []partition.InstallState
+	states []partition.InstallState
+	// lastDeletionIDs has transfer.Reply.LastDeletionID of each partition that the run has staged.
+	lastDeletionIDs []atomic.Uint64
 	downloadedBytes atomic.Int64
 	// isIntact is false if a partition that an earlier run has installed may have lost samples since.
 	isIntact bool
@@ -205,6 +207,7 @@ func (r *installRun) stageAndInstall(ctx context.Context, keptDeletions []record
 	}
 	r.startByteStage("restoring", size)
 	staged := r.layout.Replicas
+	r.lastDeletionIDs = make([]atomic.Uint64, len(r.states))
 	if err := r.visitPartitions(ctx, r.stagePartition); err != nil {
 		return err
 	} else if err := r.inspectPartitions(ctx); err != nil {
@@ -231,7 +234,8 @@ func (r *installRun) stagePartition(ctx context.Context, id int) error {
 	}
 	for _, node := range r.listReplicas(id) {
 		group.Go(func() error {
-			_, err := r.callNode(ctx, r.newRequest(transfer.Prepare, node, id))
+			reply, err := r.callNode(ctx, r.newRequest(transfer.Prepare, node, id))
+			r.lastDeletionIDs[id].CompareAndSwap(0, reply.LastDeletionID)
 			return err
 		})
 	}
@@ -311,7 +315,12 @@ func findLastBarrier(backup *repository.Manifest) (last topology.Epoch) {
 func (r *installRun) proposeInstalls(ctx context.Context, keptDeletions []recording.Deletion) error {
 	r.progress.StartStage("installing", int64(len(r.states)))
 	lastNumber := findLastBarrier(r.backup).Number
-	if err := r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID, LastEpoch: lastNumber, Documents: r.backup.Documents}); err != nil {
+	// A new deletion takes its ID from the epoch number, and a partition ignores one that does not exceed its last.
+	lastUsed := lastNumber
+	for id := range r.lastDeletionIDs {
+		lastUsed = max(lastUsed, r.lastDeletionIDs[id].Load())
+	}
+	if err := r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID, LastEpoch: lastUsed, Documents: r.backup.Documents}); err != nil {
 		return err
 	} else if err := r.claim.announceWrite(ctx); err != nil {
 		return err

@@ -35,6 +35,8 @@ type pageSet struct {
 	Rules json.RawMessage `json:"rules,omitempty"`
 	// PendingFiles is parallel to the deletions of Rules, and has their samples. Files lacks those.
 	PendingFiles [][]File `json:"pendingFiles,omitempty"`
+	// ClientFiles repeats the samples of Files that clients have written among the points that those deletions remove.
+	ClientFiles []File `json:"clientFiles,omitempty"`
 	// StateFiles has the sender state.
 	StateFiles []File                     `json:"stateFiles,omitempty"`
 	Metadata   []partition.MetricMetadata `json:"metadata,omitempty"`
@@ -54,6 +56,7 @@ type File struct {
 // addPages appends the files and the metadata of other, and returns p.
 func (p *pageSet) addPages(other *pageSet) *pageSet {
 	p.Files, p.StateFiles, p.Metadata = append(p.Files, other.Files...), append(p.StateFiles, other.StateFiles...), append(p.Metadata, other.Metadata...)
+	p.ClientFiles = append(p.ClientFiles, other.ClientFiles...)
 	for index, files := range other.PendingFiles {
 		if index == len(p.PendingFiles) {
 			p.PendingFiles = append(p.PendingFiles, nil)

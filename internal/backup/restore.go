@@ -46,15 +46,27 @@ func Restore(ctx context.Context, client api.Client, options RestoreOptions, pro
 	}
 	checkNewest := func(ids []string) error { return s.checkNewestBackup(ctx, ids, epoch.ClusterID) }
 	hasBackup, err := s.visitBackup(ctx, options.BackupID, checkNewest, func(ctx context.Context, backup *repository.Manifest) (err error) {
-		if result, err = s.restoreBackup(ctx, epoch, backup, options.AbandonedID); errors.Is(err, errClaimEnded) {
-			result, err = s.restoreBackup(ctx, epoch, backup, options.AbandonedID)
-		}
+		result, err = s.repeatRestore(ctx, epoch, func(epoch epochInfo) (Result, error) { return s.restoreBackup(ctx, epoch, backup, options.AbandonedID) })
 		return err
 	})
 	if err == nil && !hasBackup {
-		return s.restoreLegacyBackup(ctx, epoch, options)
+		return s.repeatRestore(ctx, epoch, func(epoch epochInfo) (Result, error) { return s.restoreLegacyBackup(ctx, epoch, options) })
 	}
 	return result, err
+}
+
+// repeatRestore calls run again after each errSamplesLost, and after the first errClaimEnded.
+func (s *session) repeatRestore(ctx context.Context, epoch epochInfo, run func(epochInfo) (Result, error)) (Result, error) {
+	for hasClaimEnded := false; ; {
+		result, err := run(epoch)
+		if !errors.Is(err, errSamplesLost) && (hasClaimEnded || !errors.Is(err, errClaimEnded)) {
+			return result, err
+		}
+		hasClaimEnded = errors.Is(err, errClaimEnded)
+		if epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0}); err != nil {
+			return result, err
+		}
+	}
 }
 
 // Verify reads every chunk of a backup, and checks its checksum. It fails if the backup lacks tenantName, unless that is empty.

@@ -109,7 +109,14 @@ func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory strin
 			return "", err
 		}
 	}
-	return finishRuns(ctx, runs)
+	if err := claim.checkRecoveries(ctx); err != nil { // The leases still hold the rules.
+		return "", err
+	}
+	warning, err = finishRuns(ctx, runs)
+	if err == nil || errors.Is(err, errIncomplete) {
+		err = cmp.Or(claim.checkRecoveries(ctx), claim.confirmOrphanedDeletions(ctx, workDirectory), err)
+	}
+	return warning, err
 }
 
 // finishRuns moves the watermark, which all tenants share, and only then checks what each of them has.
@@ -210,9 +217,10 @@ func (r *sampleRun) keepsDeletionsPending() bool {
 	return r.isAdopted || r.plan.Adoption.RestoreID == r.options.restoreID
 }
 
-func (r *sampleRun) listUninstalledPartitions(partitionCount int) (ids []int) {
+// listSelectingPartitions returns those in which a restored deletion has made a new selection.
+func (r *sampleRun) listSelectingPartitions(pending recording.Deletion, partitionCount int) (ids []int) {
 	for id := range partitionCount {
-		if !r.installed[id] {
+		if !r.installed[id] || !pending.KeepsID {
 			ids = append(ids, id)
 		}
 	}
@@ -277,6 +285,7 @@ func (r *sampleRun) sendPendingDeletion(ctx context.Context, index int) error {
 	}
 	deletion, files := r.request.Source.Deletions[index], r.getPendingFiles(index)
 	deletion.KeepsID = len(r.installed) > 0
+	deletion.IsPartlyInstalled = deletion.KeepsID && len(r.installed) < r.epoch.PartitionCount
 	deletion.NewestTime = pageSet{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.getNewestTime()
 	deletion.UnconfirmedBy = r.options.restoreID
 	if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
@@ -305,6 +314,8 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
 		return err
 	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
+		return err
+	} else if err := r.sendClientSamples(ctx); err != nil {
 		return err
 	} else if err := r.sendSpans(ctx, files, overlapStart); err != nil {
 		return err

@@ -31,8 +31,8 @@ type restoreOptions struct {
 	skipsHistory bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
-	// replacesSamples and mayInterleave are those of ingest.AppendOptions.
-	replacesSamples, mayInterleave bool
+	// replacesSamples, mayInterleave and isFromClient are those of ingest.AppendOptions.
+	replacesSamples, mayInterleave, isFromClient bool
 	// isImport applies the tenant's relabeling, which the samples of a backup have already passed.
 	isImport bool
 	legacyOptions
@@ -48,7 +48,7 @@ func formatFlag(isSet bool) int64 {
 func (o restoreOptions) formatParameters() map[string]int64 {
 	return map[string]int64{
 		"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored),
-		"replaces_samples": formatFlag(o.replacesSamples), "may_interleave": formatFlag(o.mayInterleave),
+		"replaces_samples": formatFlag(o.replacesSamples), "may_interleave": formatFlag(o.mayInterleave), "from_client": formatFlag(o.isFromClient),
 	}
 }
 
@@ -60,7 +60,7 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	err = parseIntegers(form, map[string]*int64{"label_settings": &options.labelSettings, "restore_id": &options.restoreID, "skips_history": &skipsHistory, "unstored": &isUnstored})
 	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
 	options.replacesSamples, options.isImport = form.Get("replaces_samples") == "1", options.restoreID == 0
-	options.mayInterleave = form.Get("may_interleave") == "1"
+	options.mayInterleave, options.isFromClient = form.Get("may_interleave") == "1", form.Get("from_client") == "1"
 	return options, err
 }
 
@@ -169,7 +169,9 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, opti
 	if err != nil || len(samples) == 0 {
 		return err
 	}
-	err = s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, LabelSettings: options.labelSettings})
+	err = s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{
+		Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, IsFromClient: options.isFromClient, LabelSettings: options.labelSettings,
+	})
 	if isRefusal(err) {
 		return ErrSamplesRefused.Errorf("%v", err)
 	}

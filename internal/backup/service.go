@@ -133,6 +133,8 @@ type epochInfo struct {
 	Clock            int64                   `json:"clock"`
 	LabelSettings    int64                   `json:"labelSettings"`
 	RemovedNodeCount int                     `json:"removedNodeCount"`
+	// RecoveryGeneration is that of the topology.Map, or 0 from a node of an earlier release.
+	RecoveryGeneration uint64 `json:"recoveryGeneration,omitempty"`
 	// PlansImports is false for a node of release 7a90b46, which lacks planPath, beginPath and finishPath.
 	PlansImports bool `json:"plansImports"`
 	// Rules is a recording.BackupState.
@@ -218,7 +220,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
-		true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules,
+		cluster.RecoveryGeneration, true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules,
 	}, nil
 }
 

@@ -186,6 +186,9 @@ type AppendOptions struct {
 	Imported bool
 	// ReplacesSamples sets partition.ReplacesSamples. It needs Imported.
 	ReplacesSamples bool
+	// IsFromClient marks imported samples that a client has written during a pending deletion, and that it must
+	// not take for the points of a rule. They have no Sender. It has no effect before topology.ClusterVersion7.
+	IsFromClient bool
 	// MayInterleave is that of partition.Samples.
 	MayInterleave bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
@@ -253,7 +256,7 @@ func (r *request) applyOptions(options AppendOptions) {
 	if options.BypassSeriesLimits {
 		r.flags |= store.BypassSeriesLimits
 	}
-	isFromArchive := !options.Recorded || options.Imported
+	isFromArchive := (!options.Recorded || options.Imported) && (!options.IsFromClient || r.cluster.ClusterVersion < topology.ClusterVersion7)
 	var differences int64 = -1
 	if options.LabelSettings != 0 {
 		differences = options.LabelSettings ^ r.service.HashLabelSettings()

@@ -203,6 +203,9 @@ func OpenExport(id topology.PartitionID, directory string) (*Set, *Replica, erro
 	return set, opened.(*Replica), nil
 }
 
+// GetLastDeletionID is store.Store.GetLastDeletionID.
+func (r *Replica) GetLastDeletionID() uint64 { return r.store.GetLastDeletionID() }
+
 // ListMetadataByTenant returns all entries, with the names by which their tenants know the families.
 func (r *Replica) ListMetadataByTenant() map[tenant.ID][]MetricMetadata {
 	entries := map[tenant.ID][]MetricMetadata{}

@@ -3,6 +3,7 @@ package partition
 import (
 	"panedb/internal/partition/selection"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
 
@@ -55,11 +56,17 @@ func (r *Replica) applyDeletionBatch(decoder *wire.Decoder) {
 	}
 }
 
-// keepWrittenSamples follows the appending of write.
+// keepWrittenSamples follows the appending of write. One that has store.Imported without FromArchive restores the samples of a client. It needs
+// topology.ClusterVersion7: the only earlier releases that wrote it precede topology.ClusterVersion6, before which ObserveWrite does nothing.
 func (r *Replica) keepWrittenSamples(write *writeCommand, outcomes []store.Outcome) {
-	if isFromArchive := write.flags&FromArchive != 0; isFromArchive || write.flags&store.BypassLateness == 0 {
+	if isFromArchive := write.flags&FromArchive != 0; isFromArchive || write.flags&store.Imported != 0 || write.flags&store.BypassLateness == 0 {
 		r.selections.ObserveWrite(selection.Write{IDs: write.references, Timestamps: write.timestamps, Outcomes: outcomes, IsFromArchive: isFromArchive})
 	}
+}
+
+// ListGuardedSeries is selection.Tracker.ListGuardedSeries. The replica must be that of OpenExport.
+func (r *Replica) ListGuardedSeries() (ids runs.List, isKept func(store.SeriesID, int64) bool) {
+	return r.selections.ListGuardedSeries()
 }
 
 // selectionSection is the manifestSection of Replica.selections.

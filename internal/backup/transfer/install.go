@@ -106,19 +106,20 @@ func writeAt(path string, content []byte, offset int64) error {
 }
 
 // prepareInstall opens the checkpoint and links a file once, since a replica that fails to do so at the install stops.
-func (s *Service) prepareInstall(ctx context.Context, request Request) error {
+func (s *Service) prepareInstall(ctx context.Context, request Request) (lastDeletionID uint64, err error) {
 	release, err := AcquireSlot(ctx, s.slots)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer release()
 	directory := s.getDirectory(request.Session, request.Partition)
 	_, opened, err := partition.OpenExport(request.Partition, directory)
 	if errors.Is(err, os.ErrNotExist) {
-		return s.newLostError(err)
+		return 0, s.newLostError(err)
 	} else if err != nil {
-		return repository.ErrInvalid.Errorf("node %d cannot open partition %d of the backup: %v", request.Node, request.Partition, err)
+		return 0, repository.ErrInvalid.Errorf("node %d cannot open partition %d of the backup: %v", request.Node, request.Partition, err)
 	}
+	lastDeletionID = opened.GetLastDeletionID()
 	// A killed node may have written chunks that Hash then found in the page cache.
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
@@ -130,7 +131,7 @@ func (s *Service) prepareInstall(ctx context.Context, request Request) error {
 	if err == nil {
 		err = disk.ReplaceFile(filepath.Join(directory, partition.PreparedFileName), nil, disk.FileMode)
 	}
-	return s.newLinkError(err)
+	return lastDeletionID, s.newLinkError(err)
 }
 
 func syncFile(path string) error {

@@ -60,7 +60,7 @@ const (
 	Inherit Operation = "inherit"
 	// Write durably stages Request.Chunk of Request.File, on this node and on those of Request.ForwardTo.
 	Write Operation = "write"
-	// Prepare allows the install of a checkpoint whose chunks are all staged.
+	// Prepare allows the install of a checkpoint whose chunks are all staged. It sets Reply.LastDeletionID.
 	Prepare Operation = "prepare"
 	// Install proposes the payload, a command of partition.EncodeInstall, on the leader. It sets Reply.InstallState.
 	Install Operation = "install"
@@ -111,6 +111,8 @@ type Reply struct {
 	InstallState partition.InstallState `json:"installState,omitzero"`
 	// DeletionVersion is that of partition.Replica.GetDeletionVersion.
 	DeletionVersion uint64 `json:"deletionVersion,omitempty"`
+	// LastDeletionID is the greatest ID of a deletion that the checkpoint has begun, or 0 from a node of an earlier release.
+	LastDeletionID uint64 `json:"lastDeletionId,omitempty"`
 	// SizeCutoff is that of coordinator.Service.MeasureSizeCutoff.
 	SizeCutoff int64 `json:"sizeCutoff,omitempty"`
 }

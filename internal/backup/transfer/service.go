@@ -160,7 +160,7 @@ func (s *Service) handleMessage(ctx context.Context, message []byte) ([]byte, er
 	case Write:
 		err = s.writeChunk(ctx, request, payload)
 	case Prepare:
-		err = s.prepareInstall(ctx, request)
+		reply.LastDeletionID, err = s.prepareInstall(ctx, request)
 	case Install:
 		reply.InstallState, err = s.proposeInstall(ctx, request, payload)
 	case Release:

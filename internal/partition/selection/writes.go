@@ -2,6 +2,7 @@ package selection
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -47,6 +48,19 @@ func (g *pointGuard) addStoredSamples(target *store.Store, minTime int64) {
 		}
 	}
 	g.addSamples(stored)
+}
+
+// ListGuardedSeries returns the series of which pending deletions will remove the points of rules. isKept
+// reports whether a sample of those outlasts all these removals, as one that a client has written meanwhile does.
+func (t *Tracker) ListGuardedSeries() (ids runs.List, isKept func(id store.SeriesID, timestamp int64) bool) {
+	for _, guard := range t.guards {
+		ids = runs.Unite([]runs.List{ids, guard.matchSeries(t.Store)})
+	}
+	return ids, func(id store.SeriesID, timestamp int64) bool {
+		return !slices.ContainsFunc(t.guards, func(guard *pointGuard) bool {
+			return guard.ids.Contains(id) && timestamp >= guard.minTime && timestamp <= guard.maxTime && !guard.samples[timestamp].Contains(id)
+		})
+	}
 }
 
 // Write is the result of appending samples that are not the output of a rule. Its slices are parallel.

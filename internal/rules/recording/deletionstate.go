@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -57,6 +58,8 @@ type Deletion struct {
 	UnconfirmedBy int64 `json:"unconfirmedBy,omitempty"`
 	// KeepsID is set for a restored deletion that installed partitions have begun already. It needs topology.ClusterVersion5.
 	KeepsID bool `json:"keepsId,omitempty"`
+	// IsPartlyInstalled, only in the argument of RestoreDeletion, means that other partitions have yet to begin one with KeepsID.
+	IsPartlyInstalled bool `json:"isPartlyInstalled,omitempty"`
 	// HeldUntil is the clock from which later steps that cannot read it are stored. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 }
@@ -162,10 +165,11 @@ func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int6
 // appendDeletion commits added as a new deletion.
 func (s *deletionState) appendDeletion(added Deletion, epochNumber uint64) error {
 	// Epoch numbers also rise if a forced recovery loses LastID.
-	if s.LastID = max(s.LastID+1, epochNumber); !added.KeepsID {
-		added.ID = s.LastID
+	if !added.KeepsID {
+		added.ID = max(s.LastID+1, epochNumber)
 	}
-	s.Pending = append(s.Pending, added)
+	s.LastID, s.Pending = max(s.LastID, added.ID), append(s.Pending, added)
+	slices.SortStableFunc(s.Pending, func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
 	count, size, maxCount := 0, 0, maxDirectDeletions
 	if !added.IsDirect {
 		s.BoundaryEpoch, maxCount = max(s.BoundaryEpoch, epochNumber), maxPendingDeletions
@@ -181,6 +185,20 @@ func (s *deletionState) appendDeletion(added Deletion, epochNumber uint64) error
 		return ErrDeletionPending.Errorf("nothing is deleted: %d deletions are pending, and the limits are %d and %d bytes of selectors; retry later", count-1, maxCount, maxPendingBytes)
 	}
 	return nil
+}
+
+// appendRestored commits a deletion of a backup. If this cluster has used a later ID, the partitions that
+// were not installed would ignore the source's. They get a second deletion, which the restore confirms instead.
+func (s *deletionState) appendRestored(restored Deletion, epochNumber uint64) error {
+	needsNewID := restored.KeepsID && restored.IsPartlyInstalled && restored.ID <= s.LastID
+	if restored.IsPartlyInstalled = false; needsNewID {
+		installed := restored
+		installed.HasBegun, installed.UnconfirmedBy, restored.KeepsID = true, 0, false
+		if err := s.appendDeletion(installed, epochNumber); err != nil {
+			return err
+		}
+	}
+	return s.appendDeletion(restored, epochNumber)
 }
 
 // addWithUnreadPart is addDeletion. If the limits allow it, a new deletion follows one of unreadSelectors, which waits for nothing.

@@ -242,7 +242,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 			return nil
 		}
 		next.setAdoption(s.Config.Tenant, Adoption{adoption.RestoreID, restored.ID})
-		return next.appendDeletion(restored, published.Number) // An equal one has begun before these samples arrived.
+		return next.appendRestored(restored, published.Number) // An equal one has begun before these samples arrived.
 	})
 	for err == nil && slices.ContainsFunc(s.deletions.getValue().listPending(s.Config.Tenant), func(pending Deletion) bool { return !pending.HasBegun }) {
 		_, err = s.advanceDeletions(ctx, func(Deletion) bool { return false })
