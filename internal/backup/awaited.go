@@ -7,11 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/backup/anyreplica"
 	"panedb/internal/backup/repository"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
@@ -115,7 +114,7 @@ func (s *Service) checkAwaitedSenders(ctx context.Context) error {
 func (s *Service) countResumedProducers(ctx context.Context, producers []uint64, maxTime int64) (int, error) {
 	var mutex sync.Mutex
 	resumed := map[uint64]bool{}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(maxConcurrentExtentCalls)
 	for id := range topology.PartitionID(len(s.config.Coordinator.Map().Partitions)) {
 		group.Go(func() error {

@@ -16,10 +16,9 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/backup/repository"
 	"panedb/internal/disk"
+	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
@@ -64,7 +63,7 @@ func (c *converter) convertPartitions(ctx context.Context, omitsInstalled bool) 
 	}
 	c.startByteStage("converting", size)
 	converted := make([]convertedPartition, len(c.backup.Partitions))
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewGroup(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentPartitions))
 	for id, checkpoint := range c.backup.Partitions {
 		if !omitted[id] {
@@ -119,7 +118,7 @@ func (c *converter) downloadFile(ctx context.Context, file repository.File, dire
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(cap(c.relaySlots))
 	for _, chunk := range file.ListChunks() {
 		group.Go(func() error {

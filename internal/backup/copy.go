@@ -7,8 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"panedb/internal/panics"
 	"panedb/internal/store"
 )
 
@@ -37,7 +36,7 @@ func (s *session) copySlices(ctx context.Context, stage string, partitions []int
 // those of exportPath.
 func (s *session) copySlice(ctx context.Context, partitions []int, epochParameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
 	writer := newFileWriter(s.directory, minTime)
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(clientConcurrency)
 	for _, partition := range partitions {
 		group.Go(func() error {

@@ -17,12 +17,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
 	"panedb/internal/backup/transfer"
+	"panedb/internal/panics"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -227,7 +226,7 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 
 	// The recorded points need the epoch, so slow uploads must not delay them.
 	var recorded map[string]repository.Tenant
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.Go(func() (err error) {
 		recorded, warning, err = r.uploadAllRecorded(ctx, epoch, states)
 		return err
@@ -274,7 +273,7 @@ func (s *session) openRulesEpoch(ctx context.Context) (epoch epochInfo, states r
 // visitPartitions calls visit for each partition, concurrently for those of different nodes.
 func visitPartitions(ctx context.Context, count int, getNode func(id int) topology.NodeID, visit func(ctx context.Context, id int) error) error {
 	slots := map[topology.NodeID]chan struct{}{}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	for id := range count {
 		node := getNode(id)
 		if slots[node] == nil {
@@ -355,7 +354,7 @@ func (r *createRun) uploadCheckpoints(ctx context.Context, sessionName string, p
 	r.startByteStage("saving", repository.SumSizes((&repository.Manifest{Partitions: partitions}).ListFiles()))
 	return visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
 		request := transfer.Request{Operation: transfer.Release, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id)}
-		group, fileContext := errgroup.WithContext(ctx)
+		group, fileContext := panics.NewGroup(ctx)
 		group.SetLimit(2)
 		for index := range partitions[id].Files {
 			group.Go(func() error { return r.uploadFile(fileContext, request, &partitions[id].Files[index]) })
@@ -385,7 +384,7 @@ func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, fi
 	}
 	r.lock.AssignKeys(file)
 	request.Operation = transfer.Read
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(transfer.MaxConcurrentChunks)
 	for _, chunk := range file.ListChunks() {
 		request := request
@@ -450,7 +449,7 @@ func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) e
 func (r *createRun) uploadAllRecorded(ctx context.Context, epoch epochInfo, states ruleStates) (files map[string]repository.Tenant, warning string, err error) {
 	var mutex sync.Mutex
 	files = map[string]repository.Tenant{}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(maxConcurrentPartitions)
 	for name, state := range states {
 		if name != tenant.Anonymous.String() && len(state.Definitions) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/backup/anyreplica"
 	"panedb/internal/backup/transfer"
+	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
@@ -41,7 +42,7 @@ func (s *Service) readExtent(r *http.Request) (any, error) {
 func (s *Service) gatherExtent(ctx context.Context, epochNumber uint64) (store.Extent, error) {
 	total := store.EmptyExtent
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(maxConcurrentExtentCalls)
 	for id := range topology.PartitionID(len(s.config.Coordinator.Map().Partitions)) {
 		group.Go(func() error {
@@ -124,7 +125,7 @@ func measureSizeCutoff(ctx context.Context, runs []*sampleRun, epoch epochInfo) 
 		}
 		nodes := slices.DeleteFunc(layout.listNodes(), func(node topology.NodeID) bool { return !layout.IsAlive[node] })
 		cutoffs := make([]int64, len(nodes)+1)
-		var group errgroup.Group
+		group := panics.Group{Group: new(errgroup.Group)}
 		for index, node := range nodes {
 			group.Go(func() error {
 				reply, err := s.callNodeOnce(ctx, transfer.Request{Operation: transfer.Measure, Node: node, Session: partition.FormatStagingName(runs[0].options.restoreID)}, nil)

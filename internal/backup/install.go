@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
 	"panedb/internal/backup/transfer"
+	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
@@ -224,7 +224,7 @@ func (r *installRun) stagePartition(ctx context.Context, id int) error {
 	if !r.states[id].IsEmpty {
 		return nil
 	}
-	group, fileContext := errgroup.WithContext(ctx)
+	group, fileContext := panics.NewGroup(ctx)
 	group.SetLimit(2)
 	for _, file := range r.backup.Partitions[id].Files {
 		group.Go(func() error { return r.stageFile(fileContext, id, file) })
@@ -259,7 +259,7 @@ func (r *installRun) stageFile(ctx context.Context, id int, file repository.File
 			}
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(transfer.MaxConcurrentChunks)
 	for index, chunk := range chunks {
 		group.Go(func() error {

@@ -14,11 +14,11 @@ import (
 	"syscall"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
+	"panedb/internal/panics"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -82,7 +82,7 @@ func Verify(ctx context.Context, options RestoreOptions, tenantName string, prog
 		result = describeBackup(backup)
 		result.TransferredBytes = result.Size
 		s.startByteStage("verifying", result.Size)
-		group, ctx := errgroup.WithContext(ctx)
+		group, ctx := panics.NewGroup(ctx)
 		group.SetLimit(cap(s.relaySlots))
 		for _, file := range backup.ListFiles() {
 			for _, chunk := range file.ListChunks() {

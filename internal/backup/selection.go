@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/backup/bucket"
 	"panedb/internal/errid"
+	"panedb/internal/panics"
 )
 
 // ErrAmbiguous reports a target whose newest backup may be of the wrong cluster.
@@ -19,7 +18,7 @@ var ErrAmbiguous = errid.Define("backup-ambiguous", errid.Invalid)
 // listBackups describes the backups with ids, and omits those that have been pruned since their listing.
 func (s *targetSession) listBackups(ctx context.Context, ids []string) ([]Listed, error) {
 	backups := make([]Listed, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(cap(s.relaySlots))
 	for index, id := range ids {
 		group.Go(func() error {

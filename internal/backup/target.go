@@ -17,6 +17,7 @@ import (
 	"panedb/internal/backup/repository"
 	"panedb/internal/backup/transfer"
 	"panedb/internal/errid"
+	"panedb/internal/panics"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -187,13 +188,14 @@ func (e *nodeError) Unwrap() error { return e.cause }
 func (s *session) notifyNodes(ctx context.Context, nodes []topology.NodeID, operation transfer.Operation, sessionName string) {
 	ctx, cancel := context.WithTimeout(ctx, endTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
+	calls, _ := panics.NewGroup(ctx)
 	for _, node := range nodes {
-		calls.Go(func() {
-			_, _ = s.callNodeOnce(ctx, transfer.Request{Operation: operation, Node: node, Session: sessionName}, nil)
+		calls.Go(func() error {
+			_, err := s.callNodeOnce(ctx, transfer.Request{Operation: operation, Node: node, Session: sessionName}, nil)
+			return err
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait()
 }
 
 // startRenewals calls renew every transfer.RenewalInterval until stop is called.
@@ -202,7 +204,7 @@ func startRenewals(ctx context.Context, renew func(context.Context)) (stop func(
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
 		for syncutil.Sleep(ctx, transfer.RenewalInterval) {
-			renew(ctx)
+			_ = panics.CatchCall(func() { renew(ctx) }) // It has logged the panic.
 		}
 	})
 	return func() {

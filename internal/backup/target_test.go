@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/backup/transfer"
+	"panedb/internal/errid"
+	"panedb/internal/topology"
 )
 
 func TestBackupLeavesAReplicaThatDoesNotReply(t *testing.T) {
@@ -26,4 +28,9 @@ func TestBackupLeavesAReplicaThatDoesNotReply(t *testing.T) {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, transfer.ErrFilesLost, "a slow store is no reason to upload the files of another replica")
 	})
+}
+
+func TestPanicInATransferIsAnError(t *testing.T) {
+	err := visitPartitions(t.Context(), 2, func(int) topology.NodeID { return 1 }, func(context.Context, int) error { panic("defect") })
+	require.ErrorIs(t, err, errid.ErrInternal)
 }

@@ -10,11 +10,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/api"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/panics"
 )
 
 // Uploader saves samples of any age in a cluster. It is not safe for concurrent use.
@@ -128,7 +127,7 @@ func (u *Uploader) CheckRetention(ctx context.Context, oldestTime int64) error {
 func (s *session) sendPages(ctx context.Context, options restoreOptions, produce func(send func(page []byte) error) error) (refusal, err error) {
 	parameters := options.formatParameters()
 	var lastRefusal atomic.Pointer[error]
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	group.SetLimit(clientConcurrency)
 	err = produce(func(page []byte) error {
 		group.Go(func() error {

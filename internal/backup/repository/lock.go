@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/backup/bucket"
 	"panedb/internal/errid"
+	"panedb/internal/panics"
 	"panedb/internal/syncutil"
 )
 
@@ -110,7 +111,8 @@ func (r *Repository) acquireLock(ctx context.Context, record lockRecord) (_ *Loc
 	lock.renewer.Go(func() {
 		for syncutil.Sleep(lock.Context, lockRenewalInterval) {
 			start := time.Now()
-			if err := lock.retryWhileHeld(func(ctx context.Context) error { return r.Bucket.Put(ctx, lock.key, content) }); err == nil {
+			putLock := func(ctx context.Context) error { return r.Bucket.Put(ctx, lock.key, content) }
+			if err := panics.Catch(func() error { return lock.retryWhileHeld(putLock) }); err == nil {
 				lock.renewedAt.Store(&start)
 			}
 		}

@@ -12,9 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/backup/bucket"
+	"panedb/internal/panics"
 )
 
 // A store can apply a deletion long after its error, or after the end of the process that sent it. So a pruning lists the keys
@@ -89,7 +88,7 @@ func (l *Lock) deleteChunks(objects []bucket.Object) error {
 		return err
 	}
 	var hasFailed atomic.Bool
-	group, ctx := errgroup.WithContext(l.Context)
+	group, ctx := panics.NewGroup(l.Context)
 	group.SetLimit(maxConcurrentDeletions)
 	for index := 0; index < len(objects) && ctx.Err() == nil; index++ {
 		group.Go(func() error {

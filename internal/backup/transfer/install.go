@@ -13,6 +13,7 @@ import (
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
 	"panedb/internal/disk"
+	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
@@ -77,7 +78,7 @@ func (s *Service) writeChunk(ctx context.Context, request Request, content []byt
 	if !request.IsForwarded && !request.Chunk.HasContent(content) {
 		return repository.ErrInvalid.Errorf("%s fails its checksum", request.Chunk.GetKey())
 	}
-	var group errgroup.Group
+	group := panics.Group{Group: new(errgroup.Group)}
 	if peers := request.ForwardTo; len(peers) > 0 {
 		request.Signed, request.ForwardTo, request.IsForwarded = nil, nil, true
 		message := EncodeMessage(request, content)
