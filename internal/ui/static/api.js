@@ -4,7 +4,15 @@ const clusterStatusPath = "status/cluster";
 // Returns the value of X-Scope-OrgID, which is empty for the anonymous tenant.
 export const getTenant = () => new URLSearchParams(location.search).get("tenant")?.trim() ?? "";
 
-export const getTenantHeaders = (tenant = getTenant()) => (tenant ? { "X-Scope-OrgID": tenant } : {});
+export function getTenantHeaders(tenant = getTenant()) {
+  checkHeaderValue("The tenant name", tenant);
+  return tenant ? { "X-Scope-OrgID": tenant } : {};
+}
+
+// fetch rejects such a header value with the same error type as a network failure.
+export function checkHeaderValue(description, value) {
+  if (/[^\x00-\xff]/.test(value)) throw new Error(`${description} has a character that an HTTP header cannot contain.`);
+}
 
 // The cluster status needs no peer, so it tells whether the call of path has waited for this node or for another.
 async function describeTimeout(path) {

@@ -72,9 +72,10 @@ export async function renderProducers() {
   // Without a header, the cluster status counts the producers of all tenants.
   const progress = getTenant() ? getProgress() : callApi("status/cluster", undefined, { tenant: "anonymous" }).then(({ data }) => data);
   const [status, { data: producers }] = await Promise.all([progress, callApi("status/lagging_producers")]);
+  const emptyText = status.producers > 0 ? "Every producer of the last day has reached the watermark." : "No producer of this tenant has written in the last day.";
   return [
     createSection(null, createFigures(describeWatermark(status))),
-    createSection("Producers behind the watermark", createTable("producers", producers, "Every producer of the last day has reached the watermark.", {
+    createSection("Producers behind the watermark", createTable("producers", producers, emptyText, {
       Job: (producer) => createCode(producer.job),
       Instance: (producer) => createCode(producer.instance),
       "Newest sample": (producer) => formatTime(producer.newestTimestamp),

@@ -1,4 +1,4 @@
-import { callApi } from "./api.js";
+import { callApi, checkHeaderValue } from "./api.js";
 import { createButton, createCode, createMessage, createQueryLink, createSection, createText } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatWorkKind } from "./format.js";
 import { createTable } from "./table.js";
@@ -14,8 +14,7 @@ async function cancelQuery({ node, id }) {
   adminToken ||= prompt("The admin token (--admin-token-file):");
   if (!adminToken) return;
   try {
-    // fetch rejects such a header value with the same error type as a network failure.
-    if (/[^\x00-\xff]/.test(adminToken)) throw new Error("The admin token has a character that an HTTP header cannot contain.");
+    checkHeaderValue("The admin token", adminToken);
     await callApi("admin/queries/cancel", { node, id }, { headers: { "X-Panedb-Token": adminToken } });
   } catch (error) {
     adminToken = null;

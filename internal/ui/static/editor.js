@@ -8,7 +8,7 @@ import {
 const completionRange = 3_600_000;
 
 // The linter would reject panedb's own functions, so errors come from the server.
-const language = new PromQLExtension().activateLinter(false)
+const createLanguage = () => new PromQLExtension().activateLinter(false)
   .setComplete({ remote: { url: location.pathname.replace(/\/$/, ""), lookbackInterval: completionRange, requestHeaders: new Headers(getTenantHeaders()) } });
 
 const theme = EditorView.theme({
@@ -32,7 +32,7 @@ export function createEditor(text, submit, signal) {
   const view = new EditorView({
     root, parent: root, doc: text,
     extensions: [
-      language.asExtension(), theme, syntaxHighlighting(classHighlighter), EditorView.lineWrapping, keymap.of(keys),
+      createLanguage().asExtension(), theme, syntaxHighlighting(classHighlighter), EditorView.lineWrapping, keymap.of(keys),
       autocompletion({ selectOnOpen: false }), bracketMatching(), closeBrackets(), editHistory(),
       placeholder("sum by (job) (rate(http_requests_total[5m]))"), EditorView.contentAttributes.of({ "aria-label": "PromQL query" }),
     ],

@@ -25,12 +25,12 @@ function alignPoints(lines, { start, end, step }) {
   })];
 }
 
-// Returns the fewest digits that tell the ticks apart.
-function formatTicks(_, ticks) {
-  for (let digitCount = 4; ; digitCount++) {
-    const texts = ticks.map((tick) => formatNumber(tick, digitCount));
-    if (new Set(texts).size === ticks.length || digitCount === 17) return texts;
-  }
+// Uses the fewest digits that change no tick by a visible part of their distance.
+export function formatTicks(_, ticks) {
+  const tolerance = Math.abs((ticks[1] ?? 0) - ticks[0]) / 1000;
+  let digitCount = 4;
+  while (digitCount < 17 && ticks.some((tick) => Math.abs(Number(tick.toPrecision(digitCount)) - tick) > tolerance)) digitCount++;
+  return ticks.map((tick) => formatNumber(tick, digitCount));
 }
 
 // Shows the point that is nearest to the cursor.

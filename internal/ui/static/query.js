@@ -20,9 +20,11 @@ async function createRequest({ query, range, end, step }, signal) {
   const { watermark, clock } = await getProgress({ signal });
   // Steps at the ends of panes can be served by maintained summaries.
   const anchor = Math.min(Math.floor((time ?? clock) / paneWidth) * paneWidth, watermark || Infinity);
-  const lastStep = anchor + interval * (end ? Math.floor((time - anchor) / interval) : Math.ceil((clock - anchor) / interval));
+  const lastStep = anchor + interval * Math.floor(((time ?? clock) - anchor) / interval);
   return { query, steps: { start: lastStep - Math.ceil(duration / interval) * interval, end: lastStep, step: interval } };
 }
+
+const rangeVectorError = /invalid expression type "range vector"/;
 
 // Each pattern matches the server's error text.
 const remedies = [
@@ -30,7 +32,7 @@ const remedies = [
   [/did not finish within|deadline exceeded/, "Run it again, since finished steps are kept. Otherwise shorten the range, increase the step, add label matchers, or raise --query-timeout."],
   [/expected type range vector in call to function "(quantile_over_time\w*|predict_linear|double_exponential_smoothing)"/, "Add a window to the series, as in x[5m], and keep the other arguments. After an expression, use a subquery: [5m:]."],
   [/expected type range vector in call to function "(\w+)"/, ([, name]) => `Add a window to the argument, as in ${name}(x[5m]). After an expression, use a subquery: [5m:].`],
-  [/invalid expression type "range vector"/, 'A graph needs one value per step. Apply a function, as in rate(x[5m]), or select the range "instant" to list the raw samples.'],
+  [rangeVectorError, 'A graph needs one value per step. Apply a function, as in rate(x[5m]), or select the range "instant" to list the raw samples.'],
 ];
 
 function describeError({ message }) {
@@ -42,8 +44,8 @@ function describeError({ message }) {
 }
 
 // state becomes history.state: draft is the editor's text, and unzoomed is the range and end before the first zoom.
-function openQuery(fields, state = null) {
-  history.pushState(state, "", "#query?" + new URLSearchParams(Object.entries(fields).filter(([, value]) => value)));
+function openQuery(fields, state = null, isRedirect = false) {
+  history[isRedirect ? "replaceState" : "pushState"](state, "", "#query?" + new URLSearchParams(Object.entries(fields).filter(([, value]) => value)));
   dispatchEvent(new Event("hashchange"));
 }
 
@@ -54,7 +56,7 @@ function createForm(fields, signal) {
   const editor = createEditor(draft, () => form.requestSubmit(), signal);
   const submit = (event) => {
     event.preventDefault();
-    openQuery({ query: editor.getText(), range: form.range.value, end, step: form.step.value.trim() });
+    openQuery({ query: editor.getText(), range: form.range.value, end, step: form.step.value.trim() }, end === fields.end ? { unzoomed } : null);
   };
   const change = ({ target }) => end = target.value && new Date(target.value).toISOString();
   const ranges = [...new Set([...suggestedRanges, range])].map((name) => createElement("option", { selected: name === range }, name));
@@ -71,13 +73,15 @@ function createForm(fields, signal) {
   return { form, zoom };
 }
 
-async function showAnswer(output, fields, zoom, pageSignal) {
+// Without hasRange, as after a link from another page, a query that has no graph runs as an instant query.
+async function showAnswer(output, fields, hasRange, zoom, pageSignal) {
   const cancellation = new AbortController(), signal = AbortSignal.any([pageSignal, cancellation.signal]);
   replaceChildren(output, createSection(null, createMessage("muted", "Running… ", createButton("Cancel", () => cancellation.abort()))));
   try {
     replaceChildren(output, await renderAnswer(await createRequest(fields, signal), zoom, signal));
   } catch (error) {
-    replaceChildren(output, createSection(null, describeError(error)));
+    if (!hasRange && rangeVectorError.test(error.message)) openQuery({ ...fields, range: "instant" }, null, true);
+    else replaceChildren(output, createSection(null, describeError(error)));
     return;
   }
   output.append(createSection("Summary graph", createMessage("muted", "The plan for future runs. It does not describe the run above."), await renderSummaryGraph(fields.query, signal).catch((error) => createMessage("bad", error.message))));
@@ -86,6 +90,6 @@ async function showAnswer(output, fields, zoom, pageSignal) {
 export async function renderQuery(parameters, signal) {
   const fields = { query: "", range: "1h", end: "", step: "", ...Object.fromEntries(parameters) };
   const output = createElement("div"), { form, zoom } = createForm(fields, signal);
-  if (fields.query.trim()) showAnswer(output, fields, zoom, signal);
+  if (fields.query.trim()) showAnswer(output, fields, parameters.has("range"), zoom, signal);
   return [createSection(null, form), output];
 }
