@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -67,20 +66,19 @@ type loader struct {
 	isValid   prometheus.Gauge
 	// tokenFiles are those of the last valid read, also in an earlier process.
 	tokenFiles atomic.Pointer[runtimeconfig.TokenFiles]
+	// savedRecord is record as of the last setRecord.
+	savedRecord atomic.Pointer[fileRecord]
 
 	// semaphore guards the fields below.
 	semaphore chan struct{}
 	record    fileRecord
-	// content is that of the last valid read, and configReadAt its cluster time. That is 0 before the first read of the process.
-	content      *runtimeconfig.Content
-	configReadAt int64
+	// content is that of the last valid read of the process, or nil.
+	content *runtimeconfig.Content
 	// readAt is the start of the last read of the file that has left nothing to publish.
 	readAt       time.Time
 	readDuration time.Duration
 	polledAt     time.Time
 	lastError    string
-	// checkedMembers are the members at the last markUnlisted of a node without a file.
-	checkedMembers []topology.NodeID
 }
 
 func (l *loader) initialize(config Config) {
@@ -89,6 +87,7 @@ func (l *loader) initialize(config Config) {
 	})
 	l.isValid.Set(1)
 	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
+	l.savedRecord.Store(new(l.record))
 	l.tokenFiles.Store(readTokenFiles(filepath.Join(config.Directory, tokenFilesRecord)))
 	l.hasSettings = config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
 }
@@ -121,33 +120,24 @@ func (s *Service) pollFile(ctx context.Context) error {
 	// A read after each publication tells a later edit with that content from a late copy of it; see fileRecord.isOutdated.
 	if time.Since(l.polledAt) < pollInterval && !l.polledAt.Before(s.getState().configChangedAt) {
 		return nil
-	} else if s.config.ConfigFile == "" {
-		l.polledAt = time.Now()
-		s.pollWithoutFile(ctx)
-		return nil
 	}
-	err := s.publishFile(ctx, false)
-	if err == nil && l.content.DeletionError != nil {
-		_ = s.markUnlisted(ctx) // The next poll tries again.
-	} else if err == nil && s.succeedsConfig(ctx, l.content.Config) {
-		l.record.isPending = true
-		err = s.publishFile(ctx, false)
-	}
-	if !errors.Is(err, errUnavailable) {
-		l.polledAt = time.Now()
-	}
-	return err
-}
-
-// pollWithoutFile requires the loader's semaphore. The last file that lists a token may have left with this node's flag, or with another member.
-func (s *Service) pollWithoutFile(ctx context.Context) {
-	l, members := &s.loader, slices.Sorted(maps.Keys(s.config.Cluster.Map().Nodes))
-	if !slices.Equal(members, l.checkedMembers) && s.hasVersion6() && s.markUnlisted(ctx) == nil {
-		l.checkedMembers = members
-	}
-	if l.record.hash == "" || l.record.hash != noFileHash && l.checkedMembers != nil {
+	var err error
+	if s.config.ConfigFile != "" {
+		if err = s.publishFile(ctx, false); err == nil && s.succeedsConfig(ctx, l.content) {
+			l.record.isPending = true
+			err = s.publishFile(ctx, false)
+		}
+	} else if l.record.hash != noFileHash {
 		s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
 	}
+	if errors.Is(err, errUnavailable) {
+		return err
+	}
+	if s.isCheckingListings() {
+		_ = s.markUnlisted(ctx) // The next poll tries again.
+	}
+	l.polledAt = time.Now()
+	return err
 }
 
 func (s *Service) enableHeader(ctx context.Context) error {
@@ -287,12 +277,16 @@ func (s *Service) readFile(ctx context.Context, isForced bool) (*runtimeconfig.C
 	now := s.config.Cluster.GetClusterTime().UnixMilli()
 	if hash := hashConfig(content.Config); hash != l.record.hash {
 		isNewNode := l.record.hash == ""
-		s.setRecord(fileRecord{hash, now, max(l.record.changedAt, l.configReadAt), !isNewNode})
+		s.setRecord(fileRecord{hash, now, max(l.record.changedAt, l.record.readAt), !isNewNode, now})
 		if current := s.getState(); isNewNode && current.configDocument != nil && hash != hashConfig(current.config) {
 			s.config.Logger.Warn("The --runtime-config of this new node differs from the cluster's, which stays while a node has it; a reload applies the file")
 		}
 	}
-	l.content, l.configReadAt = content, now
+	l.record.readAt = now
+	if slices.ContainsFunc(decodePublications(s.getState().configDocument), func(p publication) bool { return p.ChangedAt > l.savedRecord.Load().readAt }) {
+		s.setRecord(l.record)
+	}
+	l.content = content
 	return content, nil
 }
 
@@ -332,6 +326,7 @@ func (s *Service) replaceConfig(ctx context.Context, content *runtimeconfig.Cont
 // setRecord requires the loader's semaphore.
 func (s *Service) setRecord(record fileRecord) {
 	s.loader.record = record
+	s.loader.savedRecord.Store(&record)
 	if err := record.write(filepath.Join(s.config.Directory, recordFile), s.hasVersion6()); err != nil {
 		s.config.Logger.Warn("Cannot record the hash of --runtime-config", "err", err)
 	}

@@ -62,6 +62,16 @@ func TestOnlyAChangeReplacesTheConfiguration(t *testing.T) {
 			b.writeFile("second")
 			return "second"
 		},
+		"rollback during a stop": func(_ *testing.T, a, b *fakeNode) string {
+			a.editFile("second")
+			a.editFile("third")
+			b.requireToken("third")
+			time.Sleep(2 * tickInterval)
+			b.stop()
+			b.writeFile("second")
+			b.restart(true, false)
+			return "second"
+		},
 		"change on a new node": func(_ *testing.T, a, _ *fakeNode) string {
 			a.editFile("second")
 			a.coordinator.addNode("second").editFile("first")
@@ -146,6 +156,22 @@ func TestOnlyAChangeReplacesTheConfiguration(t *testing.T) {
 				time.Sleep(3 * pollInterval)
 				a.requireToken(expected)
 			})
+		})
+	}
+}
+
+func TestEditDoesNotPublishTheIgnoredFileOfAnotherNode(t *testing.T) {
+	for delay := time.Duration(0); delay < pollInterval; delay += tickInterval {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+			maintained := cluster.addNode("first")
+			time.Sleep(pollInterval / 2)
+			cluster.addNode("template")
+			time.Sleep(2*pollInterval + delay)
+			maintained.writeFile("second")
+			time.Sleep(2 * pollInterval)
+			maintained.requireToken("second")
+			require.Len(t, decodePublications(maintained.getState().configDocument), 2)
 		})
 	}
 }

@@ -35,7 +35,7 @@ func decodePublications(document []byte) []publication {
 	return decoded.Publications
 }
 
-// recordFile holds a fileRecord, as "hash" or "hash changedAt previousReadAt isPending" and a newline. A
+// recordFile holds a fileRecord, as "hash" or "hash changedAt previousReadAt isPending readAt" and a newline. A
 // release before topology.ClusterVersion6 reads the first form, and takes the second for a change.
 const recordFile = "runtime-config-hash"
 
@@ -51,18 +51,20 @@ type fileRecord struct {
 	changedAt, previousReadAt int64
 	// isPending is set for a change that is neither published nor outdated.
 	isPending bool
+	// readAt is the time of the last read. It is saved once after each publication, and not by release 4df59eb.
+	readAt int64
 }
 
 func readRecord(path string) (record fileRecord) {
 	content, _ := os.ReadFile(path) // A node without a record is new.
-	_, _ = fmt.Sscan(string(content), &record.hash, &record.changedAt, &record.previousReadAt, &record.isPending)
+	_, _ = fmt.Sscan(string(content), &record.hash, &record.changedAt, &record.previousReadAt, &record.isPending, &record.readAt)
 	return record
 }
 
 func (r fileRecord) write(path string, hasTimes bool) error {
 	content := fmt.Appendln(nil, r.hash)
 	if hasTimes || r.isPending {
-		content = fmt.Appendln(nil, r.hash, r.changedAt, r.previousReadAt, r.isPending)
+		content = fmt.Appendln(nil, r.hash, r.changedAt, r.previousReadAt, r.isPending, r.readAt)
 	}
 	return disk.ReplaceFile(path, content, disk.PrivateFileMode)
 }

@@ -15,7 +15,7 @@ import (
 // The messages of hasConfigMethod, from topology.ClusterVersion6 on:
 //
 //	request = the result of hashConfig
-//	reply   = one byte if the receiver's file has that configuration, is invalid or lacks a token file; otherwise empty
+//	reply   = empty if the receiver has no file, or a complete one that is neither that configuration nor an unpublished change; otherwise one byte
 const hasConfigMethod = "tenancy.has-config"
 
 func hashConfig(config *runtimeconfig.Config) string {
@@ -23,16 +23,20 @@ func hashConfig(config *runtimeconfig.Config) string {
 }
 
 func (s *Service) serveHasConfig(_ context.Context, request []byte) ([]byte, error) {
-	if content, err := s.loadContent(); s.config.ConfigFile != "" && (err != nil || content.DeletionError != nil || hashConfig(content.Config) == string(request)) {
+	if s.config.ConfigFile == "" {
+		return nil, nil
+	}
+	content, err := s.loadContent()
+	if record := s.loader.savedRecord.Load(); err != nil || content.DeletionError != nil || record.hash == string(request) || record.isPending || hashConfig(content.Config) != record.hash {
 		return []byte{1}, nil
 	}
 	return nil, nil
 }
 
-// succeedsConfig reports whether config, which is the node's unpublished file, must replace the cluster's. It requires the loader's semaphore.
-func (s *Service) succeedsConfig(ctx context.Context, config *runtimeconfig.Config) bool {
+// succeedsConfig reports whether content, which is the node's unpublished file, must replace the cluster's. It requires the loader's semaphore.
+func (s *Service) succeedsConfig(ctx context.Context, content *runtimeconfig.Content) bool {
 	cluster, current, record := s.config.Cluster, s.getState(), s.loader.record
-	if !s.hasVersion6() || record.changedAt == 0 || bytes.Equal(config.Encode(), current.config.Encode()) ||
+	if !s.hasVersion6() || record.changedAt == 0 || content.DeletionError != nil || bytes.Equal(content.Config.Encode(), current.config.Encode()) ||
 		record.isOutdated(decodePublications(current.configDocument), cluster.GetClusterTime().UnixMilli()) {
 		return false
 	}

@@ -10,13 +10,14 @@ import (
 	"slices"
 
 	"panedb/internal/disk"
+	"panedb/internal/syncutil"
 	"panedb/internal/tenant/runtimeconfig"
 	"panedb/internal/topology"
 )
 
-// A token file that is deleted or emptied, and a removed --runtime-config, are no change to publish. One node
-// cannot tell them from a lost mount either. So that node asks all others, and marks the tokens that none lists as
-// unlisted. They give no access until a node's file lists them again. The limits stay.
+// A token can leave all files without a change to publish: its token file is deleted, --runtime-config is removed, or the
+// nodes that list it are removed or replaced. One node cannot tell that from a lost mount. So one member keeps asking all
+// others, and marks the tokens that none lists as unlisted. They give no access until a node's file lists them again. The limits stay.
 
 // The messages of unlistedMethod, from topology.ClusterVersion6 on:
 //
@@ -75,16 +76,32 @@ func (s *Service) serveUnlisted(_ context.Context, request []byte) ([]byte, erro
 	return json.Marshal(s.removeListed(hashes))
 }
 
+// isCheckingListings holds for the member with the least ID. No token is marked while any member is down, so it needs no substitute.
+func (s *Service) isCheckingListings() bool {
+	members := slices.Sorted(maps.Keys(s.config.Cluster.Map().Nodes))
+	return s.hasVersion6() && len(members) > 0 && members[0] == s.config.Cluster.LocalNode()
+}
+
 // markUnlisted fails while a peer that could list a token does not answer.
 func (s *Service) markUnlisted(ctx context.Context) error {
 	current := s.getState()
-	hashes := s.removeListed(subtractTokens(current.config.ListTokens(), current.unlisted))
-	if len(hashes) == 0 {
-		return nil
+	hashes, err := s.findUnlisted(ctx, subtractTokens(current.config.ListTokens(), current.unlisted))
+	if len(hashes) == 0 || !syncutil.Sleep(ctx, settleDelay) { // A file can lack tokens while it is rewritten.
+		return err
 	} else if err := s.renewLease(ctx); err != nil {
 		return err
+	} else if hashes, err = s.findUnlisted(ctx, hashes); len(hashes) == 0 {
+		return err
 	}
-	var silentErr error
+	s.config.Logger.Warn("Refusing the tenants' tokens that no node's files list any more", "tokens", len(hashes))
+	return s.replaceUnlisted(ctx, current, slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.unlisted, hashes)))))
+}
+
+// findUnlisted returns those of hashes that no member's files list.
+func (s *Service) findUnlisted(ctx context.Context, hashes []string) ([]string, error) {
+	if len(hashes) > 0 {
+		hashes = s.removeListed(hashes)
+	}
 	for id, node := range s.config.Cluster.Map().Nodes {
 		if id == s.config.Cluster.LocalNode() || len(hashes) == 0 {
 			continue
@@ -95,16 +112,11 @@ func (s *Service) markUnlisted(ctx context.Context) error {
 		if cancel(); err == nil {
 			err = json.Unmarshal(reply, &hashes)
 		}
-		silentErr = errors.Join(silentErr, err)
+		if err != nil {
+			return nil, err
+		}
 	}
-	// A file that was empty while it was rewritten has its tokens again.
-	if hashes = s.removeListed(hashes); len(hashes) == 0 {
-		return nil
-	} else if silentErr != nil {
-		return silentErr
-	}
-	s.config.Logger.Warn("Refusing the tenants' tokens that no node's files list any more", "tokens", len(hashes))
-	return s.replaceUnlisted(ctx, current, slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.unlisted, hashes)))))
+	return hashes, nil
 }
 
 // unmarkListed takes the hashes of the tokens that this node's files list.

@@ -21,6 +21,7 @@ func TestTokenGivesAccessOnlyWhileSomeFileListsIt(t *testing.T) {
 		write := func(node *fakeNode, name, content string) { node.writeFiles(map[string]string{name: content}) }
 		requireListed := func(expected bool, reason string) {
 			t.Helper()
+			_, _ = b.ReadEpoch(t.Context()) // A fakeNode gets no document by itself.
 			time.Sleep(3 * pollInterval)
 			a.requireToken("token")
 			require.Equal(t, expected, !a.IsUnlisted(runtimeconfig.HashToken("token")), reason)
@@ -138,5 +139,33 @@ func TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt(t *testing.T) {
 		require.Equal(t, []string{"token"}, other.listWorkingTokens("token"), "that node is only down")
 		other.routing.Store(&topology.Map{ClusterVersion: topology.ClusterVersion6, Nodes: map[topology.NodeID]topology.Node{other.id: {ID: other.id}}})
 		require.Empty(t, other.listWorkingTokens("token"))
+	})
+}
+
+func TestTokenEndsWhenAllNodesAreReplacedWithAnEarlierFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+		first, second := cluster.addNode("team"), cluster.addNode("team")
+		first.editFile("team, guest")
+		require.Equal(t, []string{"team", "guest"}, first.listWorkingTokens("team", "guest"))
+		first.stop()
+		first = cluster.addNode("team")
+		second.stop()
+		cluster.addNode("team")
+		require.Equal(t, []string{"team"}, first.listWorkingTokens("team", "guest"))
+	})
+}
+
+func TestRewriteOfAFileInPlaceUnlistsNoToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+		other, listing := cluster.addNode(""), cluster.addNode("first, second")
+		for range 100 {
+			listing.writeFile("first")
+			time.Sleep(settleDelay / 3)
+			listing.writeFile("first, second")
+			time.Sleep(2*settleDelay + time.Millisecond)
+			require.False(t, other.IsUnlisted(runtimeconfig.HashToken("second")))
+		}
 	})
 }

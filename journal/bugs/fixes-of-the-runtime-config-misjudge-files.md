@@ -14,13 +14,16 @@
 - **Tests:** four scenarios of `TestOnlyAChangeReplacesTheConfiguration`, `TestTokenGivesAccessOnlyWhileSomeFileListsIt`, `TestHalfWrittenFileIsNotPublished` and `TestSecretKeepsTheTokenOfAPipe`.
 - **Cost:** An edit applies a second later. If a running node receives two changes late, the first returns until it has the second.
 
-## Four more, which release 4df59eb still has
+## Seven more, which release 4df59eb still has
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | While one tenant's token file was absent, another's rotation revoked its old token and gave the new one 401 | One absent token file made the whole file invalid. Its rest was used only to remove tokens | See below |
 | One token file was deleted, the configuration was edited, and a second was deleted. The second token stayed valid | A deletion was told from a wrong path by the hash of the last valid text, which no edit could update any more | See below |
-| The only node with the flag was removed, and its tokens stayed valid | Nothing called `markUnlisted` after a change of membership | A node without a file calls it at its start, and whenever the members change |
+| The only node with the flag was removed, and its tokens stayed valid | Nothing called `markUnlisted` after a change of membership | The member with the least ID calls it at every poll. A first fix let every node without a file call it when the members changed. It missed the next row, and its calls grew with the square of the node count |
+| A tenant was added and removed again by replacing all nodes. Its token stayed valid | The last file was an old one, which new nodes must not publish | The same. That file is still not published, but the tokens that it lacks end |
+| An edit on one node published the ignored template of another for up to 11 s, so valid tokens got 401 | Until it had polled, the edited node answered that it lacked the cluster's configuration, as after a replacement | A node with an unpublished change holds the succession |
+| A rollback that a restart delivered was dropped | Only memory had the time of the last read | The record has the time of the first read after each publication |
 | A rollback on another node was still dropped if it came within 10 s of the content's first publication | That node had not read its file since, so the edit looked like a late copy | A node reads its file after each publication |
 
 The first two had one cause: the node guessed from the whole text what had happened to one token file. It now saves the fact, which is the
@@ -31,7 +34,6 @@ rest valid. Any other absent file is a wrong path, and still changes nothing.
 - They are not published. A node that has lost a mount may have missed that tenant's rotation, so it publishes the cluster's own tokens for that list.
 - A reload in that state applies the rest, and its error says so. Failing without effect was not possible, since the poll applies the rest a second later.
 - Rejected: a 503 for every unknown token while a token file is absent. The rotated tenant would still have had no working token.
-- Not done: nodes that *have* a file do not call `markUnlisted` after a removal. If a node with the only current file is replaced by one with an old file, that would end the tenant's only working token.
 
-**Tests:** `TestDeletedTokenFileAffectsOnlyItsOwnTokens`, `TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt`, and the scenario "rollback within one poll".
-**Cost:** The local file `runtime-config-token-files` replaces `runtime-config-valid-hash`. A token file that is already absent when a node upgrades counts as a wrong path.
+**Tests:** `TestDeletedTokenFileAffectsOnlyItsOwnTokens`, `TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt`, `TestTokenEndsWhenAllNodesAreReplacedWithAnEarlierFile`, `TestEditDoesNotPublishTheIgnoredFileOfAnotherNode`, and the scenarios "rollback within one poll" and "rollback during a stop".
+**Cost:** The local file `runtime-config-token-files` replaces `runtime-config-valid-hash`. A token file that is already absent when a node upgrades counts as a wrong path. If the only node whose file has a tenant's current token is replaced by one with an older file, that tenant's writes get 503 until a file lists the token again.
