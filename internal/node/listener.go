@@ -18,6 +18,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
+	"panedb/internal/syncutil"
 )
 
 var (
@@ -103,6 +104,9 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 		r.URL.Path, r.URL.RawPath = path, api.ResolvePath(r.URL.RawPath)
 	}
 	isWrite, err := isWritePath(path), n.config.checkCredentials(r.Context(), listenAddress, r.TLS != nil)
+	if err == nil && path == api.DeletionPath {
+		err = n.delayDeletion(r.Context())
+	}
 	if err == nil && path != InitPath {
 		if err = n.beginRequest(); err == nil {
 			defer n.endRequest()
@@ -127,6 +131,21 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	default:
 		n.server.WriteError(w, err)
 	}
+}
+
+// delayDeletion waits for the start of the node. Samples that are acknowledged after a deletion's first reply must
+// survive its repetition, and only a started node can arrange that.
+func (n *Node) delayDeletion(ctx context.Context) error {
+	const timeout, pollInterval = 20 * time.Second, 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for calledAt := time.Now(); !n.started.Load(); {
+		if !syncutil.Sleep(ctx, pollInterval) {
+			return coordinator.ErrNotReady.Errorf("%w; nothing is deleted; repeat the call with an end of at most %.3f to spare the newer samples",
+				cmp.Or(n.gate.GetReason(), errStarting), float64(calledAt.UnixMilli())/1000)
+		}
+	}
+	return nil
 }
 
 // beginRequest admits a request to this node's services. Unless it fails, the caller calls endRequest.
