@@ -144,6 +144,27 @@ func TestRawReadsStateWhatAQueryStates(t *testing.T) {
 	}
 }
 
+func TestRawReadWaitsForTheNewestStepOfAlerts(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
+	cluster.Publish(exportTime)
+	config, unwrittenCount := cluster.NewConfig(0), 0
+	config.DescribeCoverage = func(context.Context, topology.Published, string, matrix.Steps) (warnings, infos []string, err error) {
+		if unwrittenCount == 0 {
+			return nil, nil, nil
+		} else if unwrittenCount--; unwrittenCount == 0 {
+			cluster.Append(labels.FromStrings("__name__", "ALERTS", "job", "node"), exportTime, 1)
+			cluster.Publish(exportTime)
+		}
+		return nil, []string{"a step is not written yet"}, nil
+	}
+	server := newExportServer(query.NewEngine(config))
+	unwrittenCount = 3
+	require.Equal(t, "a step is not written yet", sendSelector(server, "/api/v1/export", `{job="node"}`).Header().Get("X-Panedb-Warning"))
+	reply := sendSelector(server, "/api/v1/export", "ALERTS")
+	require.Contains(t, reply.Body.String(), "ALERTS")
+	require.Empty(t, reply.Header().Get("X-Panedb-Warning"))
+}
+
 func TestFederationOmitsHistogramsThatFailAScrape(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
 	for name, count := range map[string]float64{"growth": 1, "shrinkage": -1} {

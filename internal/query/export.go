@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,6 +22,7 @@ import (
 	"panedb/internal/query/restrict"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -32,6 +34,12 @@ const pageBudgetDivisor = 32
 
 // ErrAlertsIncomplete refuses an export of ALERTS at times for which an alert waits, which can last a lateness window.
 var ErrAlertsIncomplete = errid.Define("alerts-incomplete", errid.Execution)
+
+// errAlertsUnwritten makes OpenExport try a later epoch. The steps of the newest pane are written after its publication.
+var errAlertsUnwritten = errors.New("the newest steps of ALERTS are not written yet")
+
+// After alertWriteTimeout, those steps count as waiting.
+const alertWriteTimeout, alertWritePollInterval = time.Duration(topology.PaneWidth) * time.Millisecond, 250 * time.Millisecond
 
 // ExportRequest selects raw samples.
 type ExportRequest struct {
@@ -56,6 +64,8 @@ type Export struct {
 	engine    *Engine
 	request   ExportRequest
 	selection summary.Selection
+	// mayWait allows errAlertsUnwritten.
+	mayWait bool
 	// firstPage is the whole result if listed is empty.
 	firstPage []summary.Series
 	listed    []labels.Labels
@@ -67,10 +77,17 @@ type Export struct {
 func (e *Engine) OpenExport(ctx context.Context, request ExportRequest) (_ *Export, err error) {
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "export")
 	defer finish(&err)
-	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Export, error) {
-		x := &Export{Coverage: Coverage{Published: published}, engine: e, request: request}
-		return x, x.open(ctx)
-	})
+	for deadline := time.Now().Add(alertWriteTimeout); ; syncutil.Sleep(ctx, alertWritePollInterval) {
+		x, err := runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Export, error) {
+			x := &Export{Coverage: Coverage{Published: published}, engine: e, request: request, mayWait: request.At == nil && time.Now().Before(deadline)}
+			return x, x.open(ctx)
+		})
+		if !errors.Is(err, errAlertsUnwritten) {
+			return x, err
+		} else if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (x *Export) open(ctx context.Context) (err error) {
@@ -132,17 +149,22 @@ func (x *Export) setQuantileError(ctx context.Context) (err error) {
 
 // checkAlerts refuses a range of ALERTS of which a query would warn. Alerts wait in ordinary use, so a selector that does not
 // name them only adds to x.Warnings: its other series are complete. So does one with IsNewest, which has no End to lower.
+// Steps that are about to be written are awaited where they would be refused, and under MinWatermark.
 func (x *Export) checkAlerts(ctx context.Context) error {
 	describeCoverage := x.engine.config.DescribeCoverage
 	if describeCoverage == nil {
 		return nil
 	}
 	for _, matchers := range x.request.Selectors {
-		warnings, _, err := describeCoverage(ctx, x.Coverage.Published, formatSelector(matchers), matrix.Steps{Start: x.selection.MaxTime, Interval: 1, Count: 1})
+		warnings, infos, err := describeCoverage(ctx, x.Coverage.Published, formatSelector(matchers), matrix.Steps{Start: x.selection.MaxTime, Interval: 1, Count: 1})
 		if err != nil {
 			return err
 		}
-		if len(warnings) > 0 && !x.request.IsNewest && slices.ContainsFunc(matchers, isAlertsMatcher) {
+		needsAlerts := !x.request.IsNewest && slices.ContainsFunc(matchers, isAlertsMatcher)
+		if len(warnings) == 0 && len(infos) > 0 && x.mayWait && (needsAlerts || x.request.MinWatermark != nil) {
+			return errAlertsUnwritten
+		}
+		if warnings = append(warnings, infos...); len(warnings) > 0 && needsAlerts {
 			return ErrAlertsIncomplete.Errorf(`%s; read up to that time, exclude them with __name__!~"ALERTS.*", or retry later`, warnings[0])
 		}
 		x.Warnings = append(x.Warnings, warnings...)
