@@ -102,7 +102,8 @@ func (v *evaluation) repeatWindow(point *histogram.FloatHistogram, node, selecto
 	source := &fallbackSource{}
 	expression := v.newSelectorInput(selectorNode, selectTimeRange(series, minTime, maxTime), source)
 	window := &source.inputs[0][0]
-	if window.Histograms = nativehistogram.AlignWindow(window.Histograms, point); window.Histograms == nil {
+	isCounter := slices.ContainsFunc([]string{"rate", "increase", "irate"}, node.IsCallOf)
+	if window.Histograms = nativehistogram.AlignWindow(window.Histograms, point, isCounter); window.Histograms == nil {
 		return point, v.ctx.Err()
 	}
 	if node != selectorNode {

@@ -141,6 +141,25 @@ func TestWindowOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservatio
 	}
 }
 
+func TestIncreaseFindsTheResetsOfAGaugeHistogramWhoseLayoutChanges(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	for name, hint := range map[string]histogram.CounterResetHint{"counter": histogram.UnknownCounterReset, "gauge": histogram.GaugeType} {
+		for index, threshold := range []float64{0.01, 0.01, 0.001, 0.01} {
+			count := float64(10 * (index + 1))
+			cluster.AppendHistogram(labels.FromStrings("__name__", name), querytest.HistoryStart+int64(index-3)*15_000, &histogram.FloatHistogram{
+				CounterResetHint: hint, Schema: int32(max(1-index, 0)), ZeroThreshold: threshold, Count: count, Sum: count,
+				PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{count},
+			})
+		}
+	}
+	cluster.Publish(querytest.HistoryStart)
+	for _, text := range []string{"increase(counter[1m])", "increase(gauge[1m])", "sum(increase(gauge[1m]))"} {
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: text})
+		require.NoError(t, err, text)
+		require.InDelta(t, 60, result.Matrix.Histogram(0, 0).Count, 1e-9, text)
+	}
+}
+
 func TestEmptySpanDoesNotChangeAHistogram(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{})
 	for index, spans := range [][]histogram.Span{{{Offset: 2, Length: 3}}, {{Offset: 1}, {Offset: 1, Length: 3}}, {{Offset: 2, Length: 3}, {Offset: 4}}} {

@@ -31,8 +31,8 @@ func NeedsAlignment(terms ...[]*histogram.FloatHistogram) bool {
 
 // AlignWindow returns the points over which to repeat a function that has given result over window,
 // or nil if result is right. They have result's zero threshold. Since a lower threshold than the previous
-// one is a counter reset, each states whether its original was a reset.
-func AlignWindow(window []promql.HPoint, result *histogram.FloatHistogram) []promql.HPoint {
+// one is a counter reset, each states whether its original was a reset. With isCounter, as for rate, that includes gauges.
+func AlignWindow(window []promql.HPoint, result *histogram.FloatHistogram, isCounter bool) []promql.HPoint {
 	aligned := slices.Clone(window)
 	var terms []*histogram.FloatHistogram
 	var termIndexes []int
@@ -42,7 +42,7 @@ func AlignWindow(window []promql.HPoint, result *histogram.FloatHistogram) []pro
 			continue
 		}
 		term := new(*point.H)
-		if previous != nil && term.CounterResetHint != histogram.GaugeType {
+		if previous != nil && (isCounter || term.CounterResetHint != histogram.GaugeType) {
 			if term.CounterResetHint = histogram.NotCounterReset; point.H.DetectReset(previous) {
 				term.CounterResetHint = histogram.CounterReset
 			}

@@ -309,7 +309,7 @@ func (k *RateKernel) callPrometheus(from, to int, end int64) (*histogram.FloatHi
 		return nil, ErrUnsupported
 	}
 	if slices.ContainsFunc(k.points[from:to], func(point promql.HPoint) bool { return point.H.ZeroThreshold != result[0].H.ZeroThreshold }) {
-		if aligned := AlignWindow(k.points[from:to], result[0].H); aligned != nil {
+		if aligned := AlignWindow(k.points[from:to], result[0].H, k.call.Func.Name != "delta"); aligned != nil {
 			result, _ = callFunction(aligned)
 		}
 	}
