@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
@@ -94,6 +95,7 @@ type clusterOptions struct {
 	limits                    Limits
 	logger                    *slog.Logger
 	isAtVersion2              bool
+	memory                    *budget.Budget // of the partitions
 }
 
 type testCluster struct {
@@ -108,7 +110,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	c := &testCluster{t: t}
 	var addresses []string
 	for index := range options.nodeCount {
-		node := &testNode{id: topology.NodeID(index + 1), cluster: c, transport: rpctest.NewTransport(t), partitions: partition.NewSet(partition.Config{})}
+		node := &testNode{id: topology.NodeID(index + 1), cluster: c, transport: rpctest.NewTransport(t), partitions: partition.NewSet(partition.Config{Memory: options.memory})}
 		c.nodes, addresses = append(c.nodes, node), append(addresses, node.transport.Address())
 	}
 	c.layout = topology.NewStaticMap(addresses, options.partitionCount, 3)

@@ -24,7 +24,11 @@ func (r *request) classifyShare(share *share) shareClass {
 	if !r.usesRounds() || len(share.rowIndexes) == 0 || r.batch.GetUsedBytes() > maxCombinedRequestBytes {
 		return classSeparate
 	}
-	return shareClass(share.samples.GetClass())
+	class := shareClass(share.samples.GetClass())
+	if len(share.samples.Deltas) > 0 { // partition.Replica.CheckDeltaCapacity admits a whole write for its first tenant.
+		class ^= shareClass(r.batch.GetTenant().Hash()) << 32
+	}
+	return class
 }
 
 // member is the share of one request within a share that is sent.

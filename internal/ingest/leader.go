@@ -290,7 +290,7 @@ func (s *Service) getLeaderReplica(share *share) (*partition.Replica, error) {
 		return nil, ErrOverloaded.Errorf("the checkpoints of partition %d are not keeping up with its writes", share.partition)
 	}
 	if err := cmp.Or(local.Err(), s.checkFollowerTerm(share), local.CheckDeletionCapacity(share.command),
-		local.CheckDeltaCapacity(share.command, &share.samples)); err != nil {
+		local.CheckDeltaCapacity(share.command, &share.samples), local.CheckMetadataCapacity(s.config.View.Map().ClusterVersion, share.metadata)); err != nil {
 		return nil, err
 	}
 	return local, s.config.Host.CheckCapacity(replica.PartitionGroup(share.partition))

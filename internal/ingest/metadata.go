@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,9 +39,6 @@ const (
 	generationsInterval = 5 * time.Second
 	// metadataTimeout bounds one read, and one write that accompanies samples.
 	metadataTimeout = 2 * time.Second
-	// metadataRetryDelay is how long after a failed write requests with samples
-	// skip their metadata, so that one unavailable partition does not delay them all.
-	metadataRetryDelay = 30 * time.Second
 )
 
 // metadataCache holds the hashes of the entries that this node has saved recently. A hash includes the
@@ -48,7 +47,6 @@ type metadataCache struct {
 	mutex     sync.Mutex
 	saved     map[uint64]struct{}
 	clearedAt time.Time
-	failedAt  time.Time
 
 	fetchMutex         sync.Mutex
 	fetchedAt          time.Time
@@ -100,53 +98,48 @@ func (c *metadataCache) selectUnsaved(id tenant.ID, entries []batch.Metadata, ge
 	return unsaved, hashes, entries
 }
 
-func (c *metadataCache) recordOutcome(hashes map[uint64]struct{}, err error) {
+func (c *metadataCache) addSaved(hashes map[uint64]struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err != nil {
-		c.failedAt = time.Now()
-		return
-	}
-	for hash := range hashes {
-		c.saved[hash] = struct{}{}
-	}
+	maps.Copy(c.saved, hashes)
 }
 
-func (c *metadataCache) hasFailedRecently() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return time.Since(c.failedAt) < metadataRetryDelay
-}
-
-// saveMetadata saves the metadata of the batch that is not saved yet. A failure
-// is an error only for a request with no samples: senders repeat their metadata.
+// saveMetadata saves the metadata of the batch that is not saved yet, or counts it in the refusals. That
+// of a request with samples may become Service.pendingMetadata instead.
 func (r *request) saveMetadata(ctx context.Context) error {
-	cache, hasSamples := &r.service.metadataCache, len(r.batch.Rows) > 0
-	if len(r.batch.Metadata) == 0 || hasSamples && cache.hasFailedRecently() {
+	s, hasSamples := r.service, len(r.batch.Rows) > 0
+	if len(r.batch.Metadata) == 0 {
 		return nil
 	}
-	timeout := r.service.config.Limits.Timeout
+	timeout := s.config.Limits.Timeout
 	if hasSamples {
 		timeout = min(timeout, metadataTimeout)
 	} else if err := tenant.ConfirmAccess(ctx); err != nil {
 		return err
 	}
-	generations := r.service.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
-	var err error
-	for entries := r.batch.Metadata; len(entries) > 0 && err == nil; {
-		unsaved, hashes, rest := cache.selectUnsaved(r.batch.GetTenant(), entries, generations, r.cluster.RecoveryGeneration)
-		if entries = rest; len(unsaved) == 0 {
-			break
+	generations := s.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
+	for entries := r.batch.Metadata; len(entries) > 0; {
+		unsaved, hashes, rest := s.metadataCache.selectUnsaved(r.batch.GetTenant(), entries, generations, r.cluster.RecoveryGeneration)
+		if entries = rest; len(unsaved) == 0 || hasSamples && !s.pendingMetadata.isEmpty() && s.pendingMetadata.addEntries(unsaved) {
+			continue
 		}
-		err = r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: unsaved}}, timeout)
-		if ctx.Err() == nil {
-			cache.recordOutcome(hashes, err)
+		switch err := r.deliverMetadata(ctx, unsaved, timeout); {
+		case err == nil:
+			s.metadataCache.addSaved(hashes)
+		case errors.Is(err, partition.ErrMetadataFull):
+			if r.batch.Refusals.Add(batch.MetadataLimit, len(unsaved)) {
+				r.batch.Refusals.SetExample(batch.MetadataLimit, "%v", err)
+			}
+		case !hasSamples || ctx.Err() != nil || !s.pendingMetadata.addEntries(unsaved):
+			return err
 		}
 	}
-	if hasSamples {
-		return nil
-	}
-	return err
+	return nil
+}
+
+// deliverMetadata takes entries of one tenant.
+func (r *request) deliverMetadata(ctx context.Context, entries []partition.MetricMetadata, timeout time.Duration) error {
+	return r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: entries}}, timeout)
 }
 
 // getMetadataGenerations returns those of the local replica, or else the last that the leader has sent, or nil.

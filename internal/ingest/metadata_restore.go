@@ -16,5 +16,8 @@ func (s *Service) SaveMetadata(ctx context.Context, entries []partition.MetricMe
 	for _, entry := range entries {
 		request.batch.AddMetadata(entry.Family, entry.Metadata)
 	}
-	return request.saveMetadata(ctx)
+	if err := request.saveMetadata(ctx); err != nil {
+		return err
+	}
+	return request.batch.Refusals.Err()
 }

@@ -3,10 +3,16 @@ package ingest
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/budget"
+	"panedb/internal/partition"
+	"panedb/internal/replica"
+	"panedb/internal/tenant"
 )
 
 // The flood is one request of three commands, and has more families than the table holds. One node has no replica.
@@ -38,5 +44,44 @@ func TestEvictedMetadataIsSavedWhenResent(t *testing.T) {
 		}
 		sendText(node, fmt.Appendf(nil, "# HELP node%d Help.\n", index))
 		require.True(t, isSaved(fmt.Sprint("node", index)))
+	}
+}
+
+func TestMetadataThatAccompaniesSamplesOutlastsAnOutage(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2})
+	node, instance := cluster.nodes[0], 0
+	for cluster.layout.PartitionOfInstance(fmt.Append(nil, instance)) == partition.MetadataPartition {
+		instance++
+	}
+	sendFamily := func(family string) {
+		text := fmt.Appendf(nil, "# HELP %s Help.\n%[1]s{instance=\"%d\"} 1\n", family, instance)
+		requireReply(t, sendRequest(node.service.ServeTextImport, text), http.StatusNoContent, 1, 0)
+	}
+	node.stalledGroup.Store(uint32(replica.PartitionGroup(partition.MetadataPartition)))
+	sendFamily("first")
+	droppedCount := node.droppedCount.Load()
+	sendFamily("second")
+	require.Equal(t, droppedCount, node.droppedCount.Load(), "only the first request waits for the partition")
+	node.stalledGroup.Store(0)
+	sendFamily("third")
+	go node.service.RetryMetadata(t.Context())
+	require.Eventually(t, node.service.pendingMetadata.isEmpty, waitTimeout, 10*time.Millisecond)
+	families, err := node.service.ReadMetadata(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, families, 3)
+}
+
+func TestMetadataOverTheShareOfAllTenantsIsRefused(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, memory: budget.New(200 << 20)})
+	text := []byte("m 1\n")
+	for index := range 1800 {
+		text = fmt.Appendf(text, "# HELP flood%d %04000d\n", index, 0)
+	}
+	for index, status := range []int{204, 204, 204, 204, 400} {
+		reply := sendRequest(func(writer http.ResponseWriter, request *http.Request) {
+			cluster.nodes[0].service.ServeTextImport(writer, request.WithContext(tenant.NewContext(request.Context(), tenant.MustParse(fmt.Sprint("t", index)))))
+		}, text)
+		requireReply(t, reply, status, 1, 0)
+		require.Equal(t, status == 400, strings.Contains(reply.Body.String(), "too-much-metadata"))
 	}
 }

@@ -76,11 +76,14 @@ func (r *request) retryDelivery(ctx context.Context, pending []*share, timeout t
 		if ctx.Err() == nil {
 			pending = r.attemptDelivery(ctx, pending)
 		}
-		if len(pending) > 0 {
+		if len(pending) > 0 && !errors.Is(pending[0].route.lastErr, partition.ErrMetadataFull) {
 			return errAttemptFailed
 		}
 		return nil
 	})
+	if err == nil && len(pending) > 0 {
+		return pending[0].route.lastErr
+	}
 	switch r.deliveries.unconfirmed = pending; {
 	case err == nil:
 		return nil

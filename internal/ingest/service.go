@@ -99,16 +99,17 @@ type Service struct {
 	memory writeMemory
 	// prepareSlots bounds the goroutines that resolve series. They share a lock with the
 	// creation of series, which thousands of runnable readers would starve.
-	prepareSlots   chan struct{}
-	seriesQuota    *seriesQuota
-	sessions       sessionTable
-	pacer          pacing.Pacer
-	roundClock     pacing.Clock
-	round          roundQueue
-	deletionCounts knownDeletionCounts
-	metadataCache  metadataCache
-	zstdDecoders   zstdDecoders
-	telemetry      *telemetry
+	prepareSlots    chan struct{}
+	seriesQuota     *seriesQuota
+	sessions        sessionTable
+	pacer           pacing.Pacer
+	roundClock      pacing.Clock
+	round           roundQueue
+	deletionCounts  knownDeletionCounts
+	metadataCache   metadataCache
+	pendingMetadata pendingMetadata
+	zstdDecoders    zstdDecoders
+	telemetry       *telemetry
 	// keyDemand is the number of requests that will not evict their buffers, if positive.
 	keyDemand atomic.Int64
 	// Tests replace admitArrival, which returns the delay of a request, and callWrite, which calls writeMethod.

@@ -27,6 +27,7 @@ func (n *Node) startWritePath() {
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	go n.ingest.ScheduleSwitches(ctx)
+	go n.ingest.RetryMetadata(ctx)
 	n.addCloser(func() error {
 		cancel()
 		return nil

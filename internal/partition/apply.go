@@ -141,7 +141,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		results[0] = r.alerts.apply(decoder)
 	case kindRegister:
 		results[0] = r.registries.apply(decoder, r.GetOldestAcceptedTime())
-	case kindMetadata3, kindMetadata2, kindLegacyMetadata:
+	case kindMetadata7, kindMetadata3, kindMetadata2, kindLegacyMetadata:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
 			r.metadata.addEntries(entries, kind)
 		}

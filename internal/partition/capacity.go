@@ -23,6 +23,8 @@ const (
 	// maxPartitionDeltaBytes keeps a manifest within one peer message. partitionDeltaShareBytes is the share of one partition.
 	maxPartitionDeltaBytes   = 512 << 20
 	partitionDeltaShareBytes = 224 << 20
+	// reservedDeltaBytes of maxPartitionDeltaBytes are left to the tenants within their part of that share.
+	reservedDeltaBytes = 32 << 20
 	// awaitedSpan, in milliseconds, is how far after the watermark, or after the start of the lateness window, a sample can hold the watermark.
 	awaitedSpan = topology.LookbackDelta
 )
@@ -33,15 +35,23 @@ func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
 	shareBytes := r.set.config.Memory.GetLimit() / 100 * windowSharePercent
 	deltaBytes, partitionBytes := r.set.deltaMemory.GetUsedBytes(), r.deltaCharge.sizeBytes.Load()
 	otherBytes := r.set.instrumentMemory.GetUsedBytes() + r.set.heldMemory.GetUsedBytes()
-	exceedsShares := func(count int64) bool {
-		return deltaBytes > count*shareBytes || partitionBytes > count*partitionDeltaShareBytes
-	}
-	if !exceedsShares(1) && otherBytes <= shareBytes {
+	if deltaBytes <= shareBytes && partitionBytes <= partitionDeltaShareBytes && otherBytes <= shareBytes {
 		return nil
 	}
-	oldestTime, hasDeltas, hasOtherState := describeWrite(command, samples)
+	write, oldestTime, hasDeltas, hasOtherState := describeWrite(command, samples)
 	isAhead := oldestTime > r.LastBarrier().Watermark+awaitedSpan
-	if hasDeltas && (exceedsShares(1) && isAhead || exceedsShares(2) && oldestTime > r.GetOldestAcceptedTime()+awaitedSpan || partitionBytes > maxPartitionDeltaBytes) {
+	// A tenant with at most an equal part of a share has not filled it.
+	exceedsNodeShare, exceedsPartitionShare := true, true
+	if len(write.deltas) > 0 {
+		id, isKnown := r.findWriteTenant(&write, samples)
+		exceedsNodeShare = isKnown && !r.set.deltaUsage.isWithinFairShare(id, shareBytes)
+		exceedsPartitionShare = isKnown && !r.deltaUsage.isWithinFairShare(id, partitionDeltaShareBytes)
+	}
+	exceedsShares := func(count int64) bool {
+		return exceedsNodeShare && deltaBytes > count*shareBytes || exceedsPartitionShare && partitionBytes > count*partitionDeltaShareBytes
+	}
+	isFull := partitionBytes > maxPartitionDeltaBytes || exceedsPartitionShare && partitionBytes > maxPartitionDeltaBytes-reservedDeltaBytes
+	if hasDeltas && (exceedsShares(1) && isAhead || exceedsShares(2) && oldestTime > r.GetOldestAcceptedTime()+awaitedSpan || isFull) {
 		return ErrWindowFull.Errorf("%w", replica.ErrOverloaded.Errorf(
 			"the OTLP deltas of the lateness window take %d bytes on this node, whose share is %d, and %d in partition %d, whose share is %d; "+
 				"retry later, export less often, raise --memory-limit or lower --max-lateness", deltaBytes, shareBytes, partitionBytes, r.id, partitionDeltaShareBytes))
@@ -54,18 +64,18 @@ func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
 }
 
 // describeWrite takes the arguments of CheckDeltaCapacity. The watermark does not await the state of a restore, so that counts as the newest.
-func describeWrite(command []byte, samples *Samples) (oldestTime int64, hasDeltas, hasOtherState bool) {
-	write := writeCommand{flags: samples.Flags, timestamps: samples.Timestamps, deltas: samples.Deltas, instruments: samples.Instruments, senders: samples.Senders}
+func describeWrite(command []byte, samples *Samples) (write writeCommand, oldestTime int64, hasDeltas, hasOtherState bool) {
+	write = writeCommand{flags: samples.Flags, timestamps: samples.Timestamps, deltas: samples.Deltas, instruments: samples.Instruments, senders: samples.Senders}
 	if len(command) > 0 {
 		decoder := wire.NewDecoder(command)
 		if kind := decodeCommandHeader(decoder); kind != kindWrite3 {
-			return math.MaxInt64, kind == kindStateRestore, false
+			return writeCommand{}, math.MaxInt64, kind == kindStateRestore, false
 		}
 		write = writeCommand{}
 		write.decode(decoder, kindWrite3)
 	}
 	if len(write.timestamps) == 0 {
-		return 0, false, false
+		return write, 0, false, false
 	}
-	return slices.Min(write.timestamps), len(write.deltas) > 0, len(write.instruments)+len(write.senders) > 0 && write.flags&store.BypassLateness == 0
+	return write, slices.Min(write.timestamps), len(write.deltas) > 0, len(write.instruments)+len(write.senders) > 0 && write.flags&store.BypassLateness == 0
 }

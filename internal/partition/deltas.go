@@ -123,6 +123,7 @@ func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
 		if r.deltas.ExpireSeries(oldestTime); r.hasVersion3 {
 			r.deltas.ExpireRecords(oldestTime)
 		}
+		r.recountDeltaTenants(r.deltas.IterateSizes)
 	}
 }
 

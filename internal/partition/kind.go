@@ -40,6 +40,10 @@ const (
 
 	kindDeletionBatch
 	kindClock
+
+	// The kinds below are proposed only from topology.ClusterVersion7 on.
+
+	kindMetadata7
 )
 
 const firstVersion3Kind = kindWrite3

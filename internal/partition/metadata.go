@@ -23,7 +23,8 @@ type MetricMetadata struct {
 	metadata.Metadata
 }
 
-func (m *MetricMetadata) getSize() int {
+// GetSize returns the memory that is counted for the entry.
+func (m *MetricMetadata) GetSize() int {
 	return entryOverheadBytes + len(m.Family) + len(m.Help) + len(m.Unit)
 }
 
@@ -58,7 +59,9 @@ func (r *Replica) EncodeNewMetadata(version topology.ClusterVersion, entries []M
 		return nil
 	}
 	kind := kindMetadata2
-	if version >= topology.ClusterVersion3 {
+	if version >= topology.ClusterVersion7 {
+		kind = kindMetadata7
+	} else if version >= topology.ClusterVersion3 {
 		kind = kindMetadata3
 	}
 	encoder := appendCommandHeader(nil, kind)

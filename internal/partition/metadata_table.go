@@ -99,7 +99,7 @@ func (t *metadataTable) addEntries(entries []MetricMetadata, kind byte) {
 			evictFrom(family)
 		}
 		for t.sizeBytes > maxMetadataBytes {
-			if kind == kindMetadata3 && t.variantBytes > reservedVariantBytes {
+			if kind >= kindMetadata3 && t.variantBytes > reservedVariantBytes {
 				evictFrom(t.familiesBySize[0])
 			} else {
 				evictFrom(t.families[getEntry(t.queue.Front()).Family])
@@ -117,7 +117,7 @@ func (t *metadataTable) evictOldestEntry() (sizeBytes int) {
 	generations[getFamilyGroup(entry.Family)]++
 	t.removeOldestEntry(t.families[entry.Family])
 	t.generations.Store(&generations)
-	return entry.getSize()
+	return entry.GetSize()
 }
 
 func (t *metadataTable) appendEntry(entry *MetricMetadata) *metadataFamily {
@@ -127,19 +127,19 @@ func (t *metadataTable) appendEntry(entry *MetricMetadata) *metadataFamily {
 		t.families[entry.Family] = family
 		heap.Push(&t.familiesBySize, family)
 	} else {
-		t.addVariantBytes(family, getEntry(family.entries[len(family.entries)-1]).getSize())
+		t.addVariantBytes(family, getEntry(family.entries[len(family.entries)-1]).GetSize())
 	}
 	family.entries, t.members[*entry] = append(family.entries, t.queue.PushBack(entry)), true
-	t.sizeBytes += entry.getSize()
+	t.sizeBytes += entry.GetSize()
 	return family
 }
 
 func (t *metadataTable) removeOldestEntry(family *metadataFamily) {
 	entry := t.queue.Remove(family.entries[0]).(*MetricMetadata)
-	t.sizeBytes -= entry.getSize()
+	t.sizeBytes -= entry.GetSize()
 	delete(t.members, *entry)
 	if family.entries[0], family.entries = nil, family.entries[1:]; len(family.entries) > 0 {
-		t.addVariantBytes(family, -entry.getSize())
+		t.addVariantBytes(family, -entry.GetSize())
 	} else {
 		delete(t.families, family.name)
 		heap.Remove(&t.familiesBySize, family.heapIndex)

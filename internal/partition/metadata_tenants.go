@@ -5,12 +5,48 @@ import (
 	"slices"
 	"sync"
 
+	"panedb/internal/errid"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
 
-// maxTenantMetadataBytes bounds the tables of all tenants but the anonymous one. Above
-// it the largest evicts its oldest entry. It decides the result of Apply.
+// Before kindMetadata7, maxTenantMetadataBytes bounds the tables of all tenants but the anonymous
+// one. Above it the largest evicts its oldest entry. It decides the result of Apply.
 const maxTenantMetadataBytes = 4 * maxMetadataBytes
+
+// From then on, those tables have a share of the leader's memory budget: at least maxTenantMetadataBytes, and at most
+// maxMetadataShareBytes, because they are a part of the manifest.
+const (
+	metadataSharePercent  = 15
+	maxMetadataShareBytes = 128 << 20
+)
+
+// ErrMetadataFull refuses new metadata of a tenant.
+var ErrMetadataFull = errid.Define("metadata-memory-full", errid.Invalid)
+
+// CheckMetadataCapacity takes entries of one tenant. It returns an ErrMetadataFull if the new ones exceed both the
+// share of all tenants, and an equal part of it.
+func (r *Replica) CheckMetadataCapacity(version topology.ClusterVersion, entries []MetricMetadata) error {
+	if len(entries) == 0 || version < topology.ClusterVersion7 {
+		return nil
+	}
+	t, ownBytes, addedBytes := r.metadata, 0, 0
+	id, _ := tenant.SplitName(entries[0].Family)
+	for _, entry := range t.selectMissing(entries) {
+		addedBytes += entry.GetSize()
+	}
+	shareBytes := int(min(max(r.set.config.Memory.GetLimit()/100*metadataSharePercent, maxTenantMetadataBytes), maxMetadataShareBytes))
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if table := t.others[id]; table != nil {
+		ownBytes = table.sizeBytes
+	}
+	addedBytes = min(addedBytes, maxMetadataBytes-ownBytes) // A full table evicts its own entries.
+	if id == tenant.Anonymous || addedBytes == 0 || t.otherBytes+addedBytes <= shareBytes || ownBytes+addedBytes <= shareBytes/(len(t.others)+1) {
+		return nil
+	}
+	return ErrMetadataFull.Errorf("tenant %q has %d bytes of metadata and adds %d, and the tenants have used up their share of %d bytes of --memory-limit", id, ownBytes, addedBytes, shareBytes)
+}
 
 // metadataTables holds one table for each tenant. Families have their tenant.ID.QualifyName.
 type metadataTables struct {
@@ -73,9 +109,11 @@ func (t *metadataTables) addTenantEntries(id tenant.ID, entries []MetricMetadata
 		table = newMetadataTable()
 		table.generations, t.others[id] = t.anonymous.generations, table
 	}
+	// Only kindMetadata7 can have exceeded the bound, and an install uses an earlier kind.
+	isUnbounded := kind == kindMetadata7 || t.otherBytes > maxTenantMetadataBytes
 	t.otherBytes -= table.sizeBytes
 	table.addEntries(entries, kind)
-	if t.otherBytes += table.sizeBytes; t.otherBytes <= maxTenantMetadataBytes {
+	if t.otherBytes += table.sizeBytes; isUnbounded || t.otherBytes <= maxTenantMetadataBytes {
 		return
 	}
 	tables := t.listOthers()

@@ -51,6 +51,8 @@ type Replica struct {
 	deltas                                    delta.Table
 	expiredDeltas                             delta.ExpiredSet
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
+	deltaUsage                                tenantUsage
+	metadataCharge                            memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments   instrumentTable
 	senderStreams senderStreams
@@ -92,7 +94,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		}
 		r.hasVersion3, r.hasVersion6 = version > manifestVersionOfClusterVersion2, version > manifestVersionOfClusterVersion4
 		r.producers.Decode(decoder)
-		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata2)
+		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata7)
 		if version > 1 {
 			lateness = decoder.Varint()
 			r.pairs.DecodeBase(decoder, version)
@@ -120,6 +122,8 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
 	r.pairs.HasVersion6 = r.hasVersion6
 	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)
+	r.deltas.OnResize = r.chargeDeltaTenant
+	r.recountDeltaTenants(r.deltas.IterateSizes)
 	r.chargeMemory()
 	r.active.attach(set, r.store)
 	r.publishProducerCount(r.producers.CountProducers())
@@ -180,6 +184,8 @@ func (r *Replica) Close() error {
 	r.active.removeAll()
 	r.publishProducerCount(0)
 	r.deltaCharge.setSize(r.set.deltaMemory, 0)
+	r.recountDeltaTenants(new(delta.Table).IterateSizes)
+	r.metadataCharge.setSize(r.set.metadataMemory, 0)
 	r.heldCharge.setSize(r.set.heldMemory, 0)
 	r.instrumentCharge.setSize(r.set.instrumentMemory, 0)
 	r.publishState(r.LastBarrier(), r.newClosedError())

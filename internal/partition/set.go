@@ -64,6 +64,8 @@ type Set struct {
 	watchList                                 atomic.Pointer[topology.WatchList]
 	refusals                                  watermark.RefusalLog
 	deltaMemory, heldMemory, instrumentMemory *budget.Account
+	metadataMemory                            *budget.Account
+	deltaUsage                                tenantUsage
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica
@@ -78,6 +80,7 @@ func NewSet(config Config) *Set {
 	s := &Set{config: config, replicas: map[topology.PartitionID]*Replica{}}
 	s.deltaMemory = config.Memory.NewAccount("delta-identities", budget.ClassWrite)
 	s.instrumentMemory = config.Memory.NewAccount("otlp-instruments", budget.ClassWrite)
+	s.metadataMemory = config.Memory.NewAccount("tenant-metadata", budget.ClassWrite)
 	s.heldMemory = config.Memory.NewAccount("standby-histograms", budget.ClassWrite)
 	addGauge := func(name, help string, getValue func(store.Stats) int64) {
 		promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},

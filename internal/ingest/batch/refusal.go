@@ -32,6 +32,7 @@ const (
 	Collision
 	AmbiguousDelta
 	Interleaved
+	MetadataLimit
 	ReasonCount
 )
 
@@ -52,6 +53,7 @@ var reasons = [ReasonCount]struct {
 	AmbiguousDelta:   {errid.Define("replica-delta-ambiguous", errid.Invalid), "the delta may overlap one of another replica; set --replica-deltas to forwarded or independent"},
 	Interleaved: {errid.Define("import-sources-merge", errid.Invalid), "the series has other scrapes at those times, and no replica labels show that both are of one pair; " +
 		"import another source with its own --tenant or --external-label, and a replica with its replica label"},
+	MetadataLimit: {errid.Define("too-much-metadata", errid.Invalid), "new descriptions of metrics over the memory for those of all tenants; their samples are saved"},
 }
 
 // ID returns the stable error ID of the reason.

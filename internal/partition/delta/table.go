@@ -21,6 +21,8 @@ type Table struct {
 	// capacities, which differ between replicas, so they must not affect a decision.
 	records   map[store.SeriesID][]Record
 	sizeBytes int
+	// OnResize, optional, gets each change of the memory of a series, except those of ExpireSeries.
+	OnResize func(id store.SeriesID, change int)
 }
 
 // GetSizeBytes returns the memory of the table.
@@ -81,9 +83,26 @@ func (t *Table) Remove(id store.SeriesID, timestamp int64) {
 	}
 }
 
+func measureSeries(records []Record) int {
+	if len(records) == 0 {
+		return 0
+	}
+	return seriesBytes + cap(records)*recordBytes
+}
+
+// IterateSizes yields each series with its memory.
+func (t *Table) IterateSizes(yield func(store.SeriesID, int) bool) {
+	for id, records := range t.records {
+		if !yield(id, measureSeries(records)) {
+			return
+		}
+	}
+}
+
 func (t *Table) setRecords(id store.SeriesID, records []Record) {
-	if previous, isKnown := t.records[id]; isKnown {
-		t.sizeBytes -= seriesBytes + cap(previous)*recordBytes
+	change := measureSeries(records) - measureSeries(t.records[id])
+	if t.sizeBytes += change; change != 0 && t.OnResize != nil {
+		t.OnResize(id, change)
 	}
 	if len(records) == 0 {
 		delete(t.records, id)
@@ -92,7 +111,7 @@ func (t *Table) setRecords(id store.SeriesID, records []Record) {
 	if t.records == nil {
 		t.records = map[store.SeriesID][]Record{}
 	}
-	t.records[id], t.sizeBytes = records, t.sizeBytes+seriesBytes+cap(records)*recordBytes
+	t.records[id] = records
 }
 
 // RemoveDeleted follows a deletion from the series ids. It removes the records whose samples are no longer in samples.
@@ -110,13 +129,13 @@ func (t *Table) RemoveDeleted(ids runs.List, samples *store.Store) {
 
 // ExpireSeries removes the series that have no record from oldestTime on.
 func (t *Table) ExpireSeries(oldestTime int64) {
-	previous := t.records
-	*t = Table{} // A map does not shrink.
-	for id, records := range previous {
+	var kept Table // A map does not shrink.
+	for id, records := range t.records {
 		if records[len(records)-1].Timestamp >= oldestTime {
-			t.setRecords(id, records)
+			kept.setRecords(id, records)
 		}
 	}
+	t.records, t.sizeBytes = kept.records, kept.sizeBytes
 }
 
 // ExpireRecords frees the memory of the series of which most records precede oldestTime.
