@@ -72,7 +72,7 @@ func (r *request) saveParsedOTLP(ctx context.Context, parsed *otlp.Request, extr
 		return 0, err
 	}
 	err = parsed.Translate(ctx, func() error { return r.changeLabels(ctx, extraLabels) }, func(points []otlp.PointRows) error {
-		refusedCount, err := r.savePoints(ctx, points)
+		refusedCount, err := r.savePoints(ctx, points, extraLabels)
 		rejectedPointCount += refusedCount
 		return err
 	})
@@ -95,7 +95,7 @@ type otlpColumns struct {
 }
 
 // savePoints saves the rows of the batch. A point counts as refused if any of its rows is.
-func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refusedCount int, err error) {
+func (r *request) savePoints(ctx context.Context, points []otlp.PointRows, extraLabels map[string]string) (refusedCount int, err error) {
 	if err := r.applyTenantLimits(); err != nil {
 		return 0, err
 	} else if err := r.indexDeltaPoints(ctx, points); err != nil {
@@ -119,6 +119,9 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refu
 		if slices.Contains(r.isRowRefused[point.Start:point.End], true) {
 			refusedCount++
 		}
+	}
+	if err := r.saveImpliedMarkers(ctx, points, extraLabels); err != nil {
+		return 0, err
 	}
 	return refusedCount, r.saveDeltaMarkers(ctx, r.listDeltaMarkers(points))
 }

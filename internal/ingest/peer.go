@@ -125,6 +125,26 @@ func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method str
 	return decoder, nil
 }
 
+// replicaCallTimeout bounds one call of callReplicas.
+const replicaCallTimeout = 2 * time.Second
+
+// callReplicas calls the leader of a partition, and then each replica, until decode has read a response.
+func (s *Service) callReplicas(ctx context.Context, id topology.PartitionID, method string, request []byte, decode func(*wire.Decoder)) (err error) {
+	view := s.config.View
+	for _, node := range append([]topology.NodeID{view.Leader(id)}, view.Map().Partitions[id].Replicas...) {
+		callContext, cancel := context.WithTimeout(ctx, replicaCallTimeout)
+		var decoder *wire.Decoder
+		if decoder, err = s.callPeer(callContext, node, method, request); err == nil {
+			decode(decoder)
+			err = decoder.Finish()
+		}
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 // peerSession is the session of another node's delivery. It is reused.
 type peerSession struct {
 	session

@@ -71,7 +71,7 @@ type deliveryRecord struct {
 
 // isClusterFailure takes the error of a replyFailed. A series limit and the size of a command depend on the request.
 func isClusterFailure(err error) bool {
-	return !errors.Is(err, errSeriesInFlight) && !errors.Is(err, replica.ErrCommandTooLarge)
+	return !errors.Is(err, errSeriesInFlight) && !errors.Is(err, replica.ErrCommandTooLarge) && !errors.Is(err, partition.ErrMetadataFull)
 }
 
 // hasOwnFailure reports whether a request that has failed after elapsed milliseconds would also fail on an idle and healthy

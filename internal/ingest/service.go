@@ -164,6 +164,7 @@ func New(config Config) *Service {
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
 	config.Transport.Handle(metadataGenerationsMethod, s.handlePeerMetadataGenerations)
+	config.Transport.Handle(recentSeriesMethod, s.handlePeerRecentSeries)
 	config.Transport.Handle(countSeriesMethod, s.handlePeerSeriesCount)
 	return s
 }

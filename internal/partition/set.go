@@ -185,6 +185,17 @@ func (s *Set) SumStats() store.Stats {
 	return total
 }
 
+// OpenCurrentReader is store.Store.OpenCurrentReader for the local replica of a partition.
+func (s *Set) OpenCurrentReader(partition topology.PartitionID, tenantID tenant.ID) (*store.Reader, error) {
+	local, err := s.Get(partition)
+	if err != nil {
+		return nil, err
+	}
+	local.applyMutex.Lock()
+	defer local.applyMutex.Unlock()
+	return local.store.OpenCurrentReader(tenantID)
+}
+
 // OpenReader waits until the local replica has applied the barrier of epoch,
 // and opens a reader of tenantID at that epoch. The caller closes it. If the barrier is
 // applied already, it succeeds even if ctx has ended.

@@ -35,13 +35,6 @@ func TestPairWithDifferentLabelsCountsTwice(t *testing.T) {
 	expectBug(t, 1, 2, harness.Query(t, nodeURL, "sum(up)", end)["{}"])
 }
 
-func TestBucketsOutliveAnOTLPHistogramThatEndsWithoutBounds(t *testing.T) {
-	nodeURL, end := startNode(t)
-	postBody(t, nodeURL+otlpPath, fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "latency", "histogram": {"aggregationTemporality": 2,
-		"dataPoints": [{"timeUnixNano": "%d", "count": 1, "explicitBounds": [1], "bucketCounts": [1, 0]}, {"timeUnixNano": "%d", "flags": 1}]}}]}]}]}`, (end-1000)*1e6, end*1e6))
-	expectBug(t, 0, 1, len(harness.Query(t, nodeURL, "latency_bucket", end)))
-}
-
 func TestSeveralExtraFiltersRoundASumTwice(t *testing.T) {
 	nodeURL, end := startNode(t)
 	harness.Import(t, nodeURL, fmt.Sprintf("cost{team=\"shop\"} 0.1 %d\ncost{team=\"shop\"} 0.2 %d\ncost{project=\"cart\"} 0.3 %[2]d\n", end-1000, end))

@@ -88,6 +88,11 @@ func (b *Batch) MergeRow(target, added int) bool {
 // DropRow keeps the row at index from being saved.
 func (b *Batch) DropRow(index int) { b.Rows[index].Partition = droppedPartition }
 
+// GetLabels returns a copy of the labels of row.
+func (b *Batch) GetLabels(row *Row) labels.Labels {
+	return decodeKey(new(labels.ScratchBuilder), b.GetKey(row))
+}
+
 func decodeKey(builder *labels.ScratchBuilder, key []byte) labels.Labels {
 	builder.Reset()
 	for name, value, rest, ok := serieskey.Next(key); ok; name, value, rest, ok = serieskey.Next(rest) {

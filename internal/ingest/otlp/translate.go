@@ -55,6 +55,10 @@ type PointRows struct {
 	ScrapedLabels uint32
 	// StartTime is that of the point in Unix milliseconds, or 0 if it has none.
 	StartTime int64
+	// Target is the resource of the metric up, or of a stale marker of a scraped target, and nil for any other point.
+	Target *Resource
+	// OmittedLabel is le or quantile for an ended histogram or summary that lists no values of it. Its second row is _count.
+	OmittedLabel string
 	// IsLegacy is set if the rows have the labels of release 7a90b46.
 	IsLegacy bool
 	// IsSuccessor is set if the batch also has stale markers for those labels.
@@ -189,6 +193,7 @@ func (t *translation) finishPoint(ctx context.Context, p *point, rows PointRows,
 	case rows.Start == rows.End:
 		t.RejectedPointCount++ // The batch has counted the samples.
 	default:
+		p.describeEndings(&rows)
 		t.part, hasRows = append(t.part, rows), true
 	}
 	t.addTargetInfo(ctx, p)
