@@ -56,6 +56,17 @@ func TestPairWithRemovedLabelsCountsEachDeltaOnce(t *testing.T) {
 	})
 }
 
+func TestExpiredCopyOfADeltaWithRemovedLabelsIsAResend(t *testing.T) {
+	runWithMergingPair(t, func(t *testing.T, pair mergingPair) {
+		for _, watermark := range []int64{testNow - 60_000, testNow + 2*topology.MaxLateness} {
+			pair.closeEpoch(watermark)
+			for _, replica := range []string{"a", "b"} {
+				require.Empty(t, pair.sendPoint(replica, newPodStream("orders", otlptest.DeltaSum, "x"), 0, 1))
+			}
+		}
+	})
+}
+
 func TestCopyOfADeltaWithRemovedLabelsIsNotAmbiguous(t *testing.T) {
 	runWithMergingPair(t, func(t *testing.T, pair mergingPair) {
 		pair.nodes[0].service.config.GetReplicaDeltas = func() topology.ReplicaDeltas { return topology.UndeclaredDeltas }
