@@ -2,7 +2,6 @@ package known
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"testing"
 	"time"
@@ -17,16 +16,6 @@ import (
 func startNode(t *testing.T) (nodeURL string, end int64) {
 	t.Parallel()
 	return harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0], time.Now().Add(-30 * time.Second).Truncate(15 * time.Second).UnixMilli()
-}
-
-func postBody(t *testing.T, address, body string) {
-	harness.WaitUntil(t, func() error {
-		reply, err := harness.Send(http.MethodPost, address, body, "Content-Type", "application/json")
-		if err == nil && reply.Status >= http.StatusMultipleChoices {
-			err = fmt.Errorf("status %d: %s", reply.Status, reply.Body)
-		}
-		return err
-	})
 }
 
 func TestPairWithDifferentLabelsCountsTwice(t *testing.T) {

@@ -37,6 +37,25 @@ func TestEqualDeltasThroughDifferentReplicasCountOnce(t *testing.T) {
 	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
 }
 
+// The Collector's statsd receiver sends each client in a request of its own unless it has a batch processor.
+func TestEqualDeltasOfTwoClientsInDifferentRequestsCountOnce(t *testing.T) {
+	nodeURL, end := startNode(t)
+	stream := otlptest.Stream{Scope: otlptest.Scope{Name: "otelcol/statsdreceiver"}, Name: "orders", Kind: otlptest.DeltaSum}
+	for range 2 {
+		exportPoints(t, nodeURL+"/otlp/v1/metrics", stream.NewPoint(end-1000, 1))
+	}
+	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
+}
+
+func TestMergedDeltasOfManyAlignedRequestsAreRefused(t *testing.T) {
+	nodeURL, end := startNode(t)
+	for pod := range 20 {
+		stream := otlptest.Stream{Resource: otlptest.Attributes{"service.instance.id": fmt.Sprint(pod)}, Name: "orders", Kind: otlptest.DeltaSum}
+		exportPoints(t, nodeURL+"/otlp/v1/metrics?extra_label=instance=", stream.NewPoint(end-1000, 1))
+	}
+	expectBug(t, 20, 17, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
+}
+
 func TestUnknownDeltaBeforeTheKeptIdentitiesIsTakenForAResend(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1})
