@@ -53,6 +53,7 @@ type Replica struct {
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	deltaUsage                                tenantUsage
 	metadataCharge                            memoryCharge
+	sourceLeases                              map[sourceKey]sourceLease
 	// instruments is empty before topology.ClusterVersion3.
 	instruments   instrumentTable
 	senderStreams senderStreams
