@@ -35,10 +35,6 @@ func (w *writeCommand) loadSample(sample *pair.Sample, index int) {
 }
 
 func (a *appender) electSample(index int) {
-	if a.isSourceStandby(index) {
-		a.outcomes[index] = deduplicated
-		return
-	}
 	if w := a.write; !w.isHistogram(index) && w.getDeltaTag(index) == 0 {
 		if verdict, isRepeated := a.replica.pairs.RepeatTransition(&a.transition, w.references[index], w.senders[index], w.timestamps[index], w.values[index]); isRepeated {
 			a.outcomes[index] = outcomesByVerdict[verdict]

@@ -53,7 +53,6 @@ type Replica struct {
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	deltaUsage                                tenantUsage
 	metadataCharge                            memoryCharge
-	sourceLeases                              map[sourceKey]sourceLease
 	// instruments is empty before topology.ClusterVersion3.
 	instruments   instrumentTable
 	senderStreams senderStreams
