@@ -239,6 +239,16 @@ func TestUpgradeAndRestoreKeepTheSeriesOfTypedText(t *testing.T) {
 	}
 }
 
+// This is an expected failure: the correct result is one series.
+func TestUpgradedClusterSplitsABucketWithAndWithoutItsType(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster.layout.FoundingVersion = topology.ClusterVersion5
+	for _, comment := range []string{"# TYPE a histogram\n", ""} {
+		requireReply(t, sendRequest(cluster.nodes[0].service.ServeTextImport, []byte(comment+`a_bucket{le="1"} 1`)), http.StatusNoContent, 1, 0)
+	}
+	require.Len(t, cluster.readSamples(), 2)
+}
+
 func TestTypeCommentChangesNoSeries(t *testing.T) {
 	for contentType, ending := range map[string]string{"text/plain": "", openMetricsMediaType: "# EOF\n"} {
 		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})

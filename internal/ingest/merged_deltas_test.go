@@ -49,6 +49,17 @@ func TestMergedDeltasCountOnceInAnyGrouping(t *testing.T) {
 	}
 }
 
+func TestExportThatIsSplitBetweenReplicasLosesNoDelta(t *testing.T) {
+	cluster, points := startClusterOfForwarders(t, 1), listCustomerDeltas(2000, 1)
+	for index := range points {
+		points[index].Start = points[0].Start
+	}
+	for replica, half := range map[string][]otlptest.Point{"a": points[:1000], "b": points[1000:]} {
+		require.Empty(t, labelChange{extraLabels: []string{"customer=", "__replica__=" + replica}}.sendPoints(cluster.nodes[0], half...))
+	}
+	require.EqualValues(t, len(points), cluster.sumValues("orders"))
+}
+
 // About three pairs of these identities have equal tags.
 func TestVeryManyMergedDeltasAddUp(t *testing.T) {
 	cluster, points := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listCustomerDeltas(150_000, 1)

@@ -106,6 +106,7 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows, extra
 	if err := r.identifyRows(ctx, points); err != nil {
 		return 0, err
 	}
+	earlierRefusals := r.batch.Refusals
 	if err := r.saveSuccessors(ctx, points); err != nil {
 		return 0, err
 	}
@@ -119,6 +120,10 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows, extra
 		if slices.Contains(r.isRowRefused[point.Start:point.End], true) {
 			refusedCount++
 		}
+	}
+	if refusedCount == 0 {
+		// Only a resend has saved points beside a too late target_info, which another grouping or release gave other timestamps or none.
+		r.batch.Refusals.RevertReason(batch.TooLate, &earlierRefusals)
 	}
 	if err := r.saveImpliedMarkers(ctx, points, extraLabels); err != nil {
 		return 0, err

@@ -161,3 +161,14 @@ func TestEachScopeAndVersionHasItsOwnSeries(t *testing.T) {
 func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
+
+func TestOldResendIsNotRefusedForItsTargetInfo(t *testing.T) {
+	cluster, stream := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), newPodStream("m", otlptest.Gauge, "pod")
+	points := []otlptest.Point{stream.NewPoint(testNow, 1), stream.NewPoint(testNow+1000, 1), stream.NewPoint(testNow+2000, 1)}
+	cluster.nodes[0].savePoints(points...)
+	cluster.closeEpoch(testNow + 2*topology.MaxLateness)
+	cluster.nodes[0].savePoints(points[1])
+	rejectedCount, message := cluster.nodes[0].sendPoints(stream.NewPoint(testNow+500, 1))
+	require.Equal(t, 1, rejectedCount)
+	require.Contains(t, message, "sample-too-late")
+}

@@ -336,7 +336,7 @@ func TestFullDeltaMemoryAdmitsTheDeltasThatTheWatermarkAwaits(t *testing.T) {
 		return admitted
 	}
 	for round, expected := range [][]int64{{-590_000, 10_000}, {-590_000}} {
-		for offset := range int64(1000) {
+		for offset := range int64(750) { // Their records take 24,000 bytes, and a share is 20,000.
 			p.sendDeltas(3_000_000+int64(round)*1000+offset, 1)
 		}
 		require.Equal(t, expected, listAdmitted())

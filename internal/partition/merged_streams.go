@@ -135,7 +135,7 @@ func (s *senderStreams) decode(decoder *wire.Decoder) {
 func (w *writeCommand) newDeltaRecord(index int) delta.Record {
 	record := delta.Record{Timestamp: w.timestamps[index], Tag: w.deltas[index], Sender: w.getSender(index)}
 	if len(w.mergeTags) > 0 {
-		record.Origin = delta.NewOrigin(w.mergeTags[index].getHash())
+		record.Origin = delta.NewOrigin(w.mergeTags[index].getHash(), w.mergesStreams)
 	}
 	return record
 }

@@ -49,8 +49,8 @@ func (p StatePart) GetMinVersion() topology.ClusterVersion {
 // GetMinStateVersion returns the first cluster version that can restore a validated state.
 func GetMinStateVersion(encoded []byte) topology.ClusterVersion {
 	state, _ := decodeSenderState(encoded)
-	for index := 1; index < len(state.records); index++ {
-		if state.records[index].Timestamp == state.records[index-1].Timestamp {
+	for index, record := range state.records {
+		if record.HasWideOrigin() || index > 0 && record.Timestamp == state.records[index-1].Timestamp {
 			return topology.ClusterVersion7
 		}
 	}

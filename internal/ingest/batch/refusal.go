@@ -83,6 +83,11 @@ func (r *Refusals) SetExample(reason Reason, format string, arguments ...any) {
 	r.examples[reason] = TruncateText(fmt.Sprintf(format, arguments...), maxExampleText)
 }
 
+// RevertReason gives one reason the count and the example that it has in earlier.
+func (r *Refusals) RevertReason(reason Reason, earlier *Refusals) {
+	r.Counts[reason], r.examples[reason] = earlier.Counts[reason], earlier.examples[reason]
+}
+
 // GetTotal returns the number of refused samples.
 func (r *Refusals) GetTotal() int {
 	total := 0

@@ -39,14 +39,27 @@ type Record struct {
 	Tag       Tag
 	Sender    uint32 // the pair.SenderID that delivered it first
 	// Origin is equal for the copies of a delta whose identities differ between senders, and 0 for any other delta.
-	Origin uint16
+	Origin uint32
 	shift  uint8
 	// sourceShift is 1 plus the shift in the source of a backup, or 0 if the delta is not restored.
 	sourceShift uint8
 }
 
-// NewOrigin returns a Record.Origin, which is 0 only if hash is.
-func NewOrigin(hash uint32) uint16 { return uint16(min(hash, 1+hash%math.MaxUint16)) }
+// NewOrigin returns a Record.Origin, which is 0 only if hash is. Its high half is 0 unless isWide, which needs topology.ClusterVersion7.
+func NewOrigin(hash uint32, isWide bool) uint32 {
+	origin := min(hash, 1+hash%math.MaxUint16)
+	if isWide && hash != 0 {
+		origin |= max(hash>>16, 1) << 16
+	}
+	return origin
+}
+
+// HasWideOrigin reports whether NewOrigin has set the high half of Origin.
+func (r *Record) HasWideOrigin() bool { return r.Origin > math.MaxUint16 }
+
+func (r *Record) hasOriginOf(other *Record) bool {
+	return r.Origin == other.Origin || r.HasWideOrigin() != other.HasWideOrigin() && uint16(r.Origin) == uint16(other.Origin)
+}
 
 // GetEnd returns the timestamp that the sender gave the delta.
 func (r *Record) GetEnd() int64 { return r.Timestamp - int64(r.shift) }
@@ -90,7 +103,7 @@ func FindCopy(records []Record, added Record) *Record {
 	}
 	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
 		record := &records[index]
-		if record.Origin == added.Origin && record.Sender != added.Sender && record.GetEnd() == end && record.Tag.GetDuration() == added.Tag.GetDuration() {
+		if record.hasOriginOf(&added) && record.Sender != added.Sender && record.GetEnd() == end && record.Tag.GetDuration() == added.Tag.GetDuration() {
 			return record
 		}
 	}

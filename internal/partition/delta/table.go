@@ -179,7 +179,7 @@ func encodeRecord(encoder *wire.Encoder, record, previous Record) {
 func decodeRecord(decoder *wire.Decoder, previous Record) Record {
 	record := Record{Timestamp: previous.Timestamp + decoder.Varint(), Tag: Tag(decoder.Uint32()).WithDuration(decoder.Varint()), Sender: uint32(decoder.Uvarint())}
 	shifts := decoder.Uvarint()
-	record.shift, record.sourceShift, record.Origin = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits), uint16(shifts>>originOffset)
+	record.shift, record.sourceShift, record.Origin = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits), uint32(shifts>>originOffset)
 	if record.shift > MaxShift {
 		decoder.Failf("a delta is shifted by %d ms, over the limit of %d", record.shift, MaxShift)
 	}
