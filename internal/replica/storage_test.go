@@ -138,3 +138,18 @@ func TestOnlyVoterLowOnSpaceTakesOnlyReservedCommands(t *testing.T) {
 	c.propose(testGroup, "a")
 	c.requireCommands(testGroup, []string{"barrier", "a"}, 1)
 }
+
+func TestConsecutiveSlowWritesDegradeANode(t *testing.T) {
+	for _, test := range []struct {
+		writer   logWriter
+		expected uint64
+	}{
+		{logWriter{finishedTicks: [3]uint64{18}}, 18},
+		{logWriter{finishedTicks: [3]uint64{3, 3, 3}, pendingTicks: 2}, 6},
+		{logWriter{finishedTicks: [3]uint64{18}, pendingTicks: 2}, consensus.DegradedDelay},
+		{logWriter{finishedTicks: [3]uint64{10, 10}}, consensus.DegradedDelay},
+		{logWriter{finishedTicks: [3]uint64{30, 30, 30}}, 30},
+	} {
+		require.Equal(t, test.expected, test.writer.measureDelay(), "%+v", test.writer.finishedTicks)
+	}
+}
