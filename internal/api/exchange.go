@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -41,6 +42,11 @@ func (r reservingReader) Read(buffer []byte) (int, error) {
 		return 0, refusal
 	}
 	return count, err
+}
+
+// DecodeJSONBody decodes a body of at most maxBytes into value, and reserves the memory of both.
+func DecodeJSONBody(w http.ResponseWriter, r *http.Request, maxBytes int64, memory *budget.Reservation, value any) error {
+	return json.NewDecoder(reservingReader{http.MaxBytesReader(w, r.Body, maxBytes), memory}).Decode(value)
 }
 
 func (e exchange) parseForm() error {
@@ -97,8 +103,8 @@ func measureResult(result *query.Result) (bytes int64) {
 	if m := result.Matrix; m != nil {
 		// The writer holds the text of each step, and that of one whole row.
 		bytes += m.MeasureBytes() + int64(min(m.RowCount(), 1)*m.Steps.Count)*(int64(unsafe.Sizeof(stepText{}))+pointBufferBytes)
-		for _, point := range m.Histograms {
-			if point != nil {
+		for index, point := range m.Histograms {
+			if index > 0 && point != nil && point == m.Histograms[index-1] { // Each use has a text of its own.
 				bytes += int64(point.Size())
 			}
 		}

@@ -3,6 +3,7 @@ package compiler
 import (
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 
 	"panedb/internal/literalset"
@@ -18,7 +19,7 @@ const (
 	// maxReplacePatternSize is lower than MaxPatternSize because label_replace runs
 	// its pattern on every row, with no index.
 	maxReplacePatternSize = 1 << 15
-	// maxCheapLabelLength bounds the sum of the values that a row gains from relabelings that are not costly.
+	// maxCheapLabelLength bounds the sum of the values and long names that a row gains from relabelings that are not costly.
 	maxCheapLabelLength = 8 * sampleLabelLength
 )
 
@@ -83,8 +84,8 @@ func (r *relabelings) boundLabelLengths(node parser.Node) (lengths map[string]in
 	}
 	lengths[destination] = max(lengths[destination], length)
 	totalLength := 0
-	for _, length := range lengths {
-		totalLength += length
+	for name, length := range lengths {
+		totalLength += length + max(len(name)-sampleLabelLength, 0)
 	}
 	r.isCostly[call] = r.isCostly[call] || totalLength > maxCheapLabelLength
 	return lengths, nil
@@ -120,4 +121,31 @@ func measureCaptureDepth(tree *syntax.Regexp) (depth int) {
 		depth++
 	}
 	return depth
+}
+
+// GroupBySourceLabels returns s, grouped also by the labels from which Local computes those of its grouping. The
+// result has at least as many groups, and a sample of the stored series shows how many.
+func (s Summary) GroupBySourceLabels() Summary {
+	if s.Without || s.Merge == MergeRows || !strings.Contains(s.Local, "label_") {
+		return s
+	}
+	expression, err := s.ParseLocal()
+	if err != nil {
+		return s
+	}
+	grouping := slices.Clone(s.Grouping)
+	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
+		if call, isCall := node.(*parser.Call); isCall && isRelabeling(call) && slices.Contains(grouping, getString(call.Args[1])) {
+			sources := call.Args[3:]
+			if call.Func.Name == "label_replace" {
+				sources = sources[:1]
+			}
+			for _, source := range sources {
+				grouping = append(grouping, getString(source))
+			}
+		}
+		return nil
+	})
+	s.Grouping = sortDistinct(grouping)
+	return s
 }

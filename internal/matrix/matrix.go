@@ -153,9 +153,14 @@ func moveRow[T any](elements []T, to, from, rowLength int) {
 	}
 }
 
-// MeasureBytes returns the size of the labels and the float points.
+// MeasureBytes returns the size of the labels and the points. A histogram that consecutive points share counts once.
 func (m *Matrix) MeasureBytes() int64 {
-	bytes := 8*int64(len(m.Values)) + 16*int64(len(m.Labels))
+	bytes := 8*int64(len(m.Values)+len(m.Histograms)) + 16*int64(len(m.Labels))
+	for index, point := range m.Histograms {
+		if point != nil && (index == 0 || point != m.Histograms[index-1]) {
+			bytes += int64(point.Size())
+		}
+	}
 	for _, set := range m.Labels {
 		bytes += int64(set.ByteSize())
 	}

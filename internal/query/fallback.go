@@ -113,12 +113,18 @@ func estimateQuantileRows(node *compiler.Node, inputs []*matrix.Matrix) (bytes i
 }
 
 // applyWindowFallback is applyFallback for a range-vector function. Prometheus's engine checks its context only
-// between series, so it gets as many steps at a time as bound the samples in the windows of one series.
+// between series, so it gets as many steps at a time as bound the samples and buckets in the windows of one series.
 func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.Matrix, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
 	const maxVisitCount = 1 << 22
 	rangeNode, sampleCount := getRangeInput(node), 1
 	for _, series := range samples {
-		sampleCount = max(sampleCount, len(series.Timestamps))
+		count := len(series.Timestamps)
+		for _, sample := range series.Histograms {
+			if sample != nil {
+				count += sample.Size() / pointBytes
+			}
+		}
+		sampleCount = max(sampleCount, count)
 	}
 	if int64(sampleCount)*v.countWindowsPerSample(rangeNode, steps) <= maxVisitCount {
 		return v.applyFallback(node, inputs, samples, steps)
@@ -198,7 +204,14 @@ func (v *evaluation) newSelectorInput(node *compiler.Node, samples []summary.Ser
 }
 
 func (v *evaluation) runFallbackToMatrix(expression parser.Expr, source *fallbackSource, steps matrix.Steps, lookback int64) (*matrix.Matrix, error) {
+	// The engine applies its limit only after each series, so the histograms of one must fit. Those of all may be far fewer than their bound.
+	rowBytes := int64(steps.Count) * source.maxHistogramBytes
+	resultBytes := max(rowBytes, min(rowBytes*source.histogramRowCount, v.engine.config.Limits.MaxMemoryBytes-v.memory.GetBytes()))
+	if err := v.reserveMemory(resultBytes); err != nil {
+		return nil, err
+	}
 	value, err := v.runFallback(expression, source, steps, lookback)
+	v.memory.Shrink(resultBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -275,11 +288,19 @@ func (v *evaluation) runFallback(expression parser.Expr, source *fallbackSource,
 type fallbackSource struct {
 	storage.LabelQuerier // Never called.
 	inputs               []promql.Matrix
+	// histogramRowCount series have histograms, of at most maxHistogramBytes each.
+	histogramRowCount, maxHistogramBytes int64
 }
 
 // add stores samples, and returns the matchers that select them.
 func (s *fallbackSource) add(samples promql.Matrix) []*labels.Matcher {
 	s.inputs = append(s.inputs, samples)
+	for _, series := range samples {
+		s.histogramRowCount += int64(min(len(series.Histograms), 1))
+		for _, point := range series.Histograms {
+			s.maxHistogramBytes = max(s.maxHistogramBytes, int64(point.H.Size()))
+		}
+	}
 	return []*labels.Matcher{{Type: labels.MatchEqual, Name: "input", Value: strconv.Itoa(len(s.inputs) - 1)}}
 }
 

@@ -120,11 +120,15 @@ func (v *evaluation) applyFunction(node *compiler.Node, inputs []*matrix.Matrix,
 		return vector.Call(name, replaceHistograms(inputs[0]))
 	case name == "histogram_quantile" && hasHistograms(inputs[1]) && vector.FindPoint(inputs[1].Values) == len(inputs[1].Values):
 		return v.applyNativeQuantile(node, inputs[0].Values, inputs[1])
+	case name == "label_replace" || name == "label_join":
+		// With histograms, this reserves the labels that the fallback builds.
+		result, err := v.applyRelabeling(name, node.ListTexts(), replaceHistograms(inputs[0]))
+		if !hasHistograms(inputs...) || isMemoryError(err) {
+			return result, err
+		}
 	case hasHistograms(inputs...):
 	case name == "histogram_quantile":
 		return v.applyHistogramQuantile(node, inputs[0].Values, inputs[1])
-	case name == "label_replace" || name == "label_join":
-		return v.applyRelabeling(name, node.ListTexts(), inputs[0])
 	case vector.IsElementwise(name) && len(inputs) > 0:
 		var scalars [][]float64
 		for _, input := range inputs[1:] {
@@ -136,7 +140,7 @@ func (v *evaluation) applyFunction(node *compiler.Node, inputs []*matrix.Matrix,
 }
 
 // applyRelabeling is label_replace and label_join. It reserves the memory of the new
-// values as it builds them, and stops at the first refusal or at the timeout.
+// labels as it builds them, and stops at the first refusal or at the timeout.
 func (v *evaluation) applyRelabeling(function string, texts []string, input *matrix.Matrix) (*matrix.Matrix, error) {
 	transform, err := vector.NewRelabeling(function, texts)
 	if err != nil {
@@ -150,7 +154,7 @@ func (v *evaluation) applyRelabeling(function string, texts []string, input *mat
 			return set
 		}
 		set = transform(set)
-		unreservedBytes += int64(len(vector.GetLabel(set, texts[0])))
+		unreservedBytes += int64(len(texts[0]) + len(vector.GetLabel(set, texts[0])))
 		if stopErr = v.ctx.Err(); stopErr == nil && unreservedBytes >= reservationBytes {
 			stopErr, unreservedBytes = v.reserveMemory(unreservedBytes), 0
 		}
