@@ -2,10 +2,9 @@ package cell
 
 import (
 	"math/rand/v2"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"panedb/internal/labelset"
 )
@@ -30,8 +29,8 @@ type Dictionary struct {
 	// usedCount is the most groups that one table or history has had since TakeUsage.
 	usedCount atomic.Int64
 
-	historyMutex sync.Mutex
-	histories    []weak.Pointer[History]
+	// historyCount is an allocation of its own, so that the cleanup of a history does not keep the labels.
+	historyCount *atomic.Int64
 
 	mutex sync.Mutex
 	// translations lists, per sender, the most recently used first.
@@ -47,7 +46,9 @@ type Dictionary struct {
 }
 
 // NewDictionary returns a Dictionary with no groups.
-func NewDictionary() *Dictionary { return &Dictionary{id: NewNumberingID()} }
+func NewDictionary() *Dictionary {
+	return &Dictionary{id: NewNumberingID(), historyCount: new(atomic.Int64)}
+}
 
 // GetID implements Numbering.
 func (d *Dictionary) GetID() uint64 { return d.id }
@@ -74,21 +75,23 @@ func (d *Dictionary) getBytes() int64 {
 	return bytes
 }
 
-// countHistories returns the number of histories that use d and have not been collected.
-func (d *Dictionary) countHistories() int {
-	d.historyMutex.Lock()
-	defer d.historyMutex.Unlock()
-	d.histories = slices.DeleteFunc(d.histories, func(pointer weak.Pointer[History]) bool { return pointer.Value() == nil })
-	return len(d.histories)
+// GetLongLabelBytes returns the size of the labels beyond the part that Table.Bytes counts for each group.
+func (d *Dictionary) GetLongLabelBytes() int64 {
+	return max(d.labels.GetBytes()-groupOverheadBytes*int64(d.CountGroups()), 0)
 }
 
-func (d *Dictionary) setHistory(h *History, isUser bool) {
-	d.historyMutex.Lock()
-	defer d.historyMutex.Unlock()
-	pointer := weak.Make(h)
-	d.histories = slices.DeleteFunc(d.histories, func(other weak.Pointer[History]) bool { return other == pointer })
-	if isUser {
-		d.histories = append(d.histories, pointer)
+// countHistories returns the number of histories that use d and have not been collected.
+func (d *Dictionary) countHistories() int { return int(d.historyCount.Load()) }
+
+// addHistory counts h until it is collected, or until the caller calls remove. A weak pointer would not do: each
+// test of one during a collection keeps its object, so a dictionary that is measured often would keep its histories.
+func (d *Dictionary) addHistory(h *History) (remove func()) {
+	count := d.historyCount
+	count.Add(1)
+	cleanup := runtime.AddCleanup(h, func(count *atomic.Int64) { count.Add(-1) }, count)
+	return func() {
+		cleanup.Stop()
+		count.Add(-1)
 	}
 }
 

@@ -40,6 +40,8 @@ type History struct {
 	// numbers has the number of each group in dictionary, and groupsByNumber the inverse, plus one.
 	dictionary              *Dictionary
 	numbers, groupsByNumber []int32
+	// leaveDictionary is nil until the history has adopted a dictionary.
+	leaveDictionary func()
 	// correctedEpochs has, per group, the number of the last epoch that corrected it.
 	correctedEpochs []uint64
 	// hasHistograms reports that a cell may hold a native histogram.
@@ -224,8 +226,10 @@ func (h *History) adoptDictionary(d *Dictionary) {
 	if d == nil || d == h.dictionary {
 		return
 	}
-	h.dictionary.setHistory(h, false)
-	d.setHistory(h, true)
+	if h.leaveDictionary != nil {
+		h.leaveDictionary()
+	}
+	h.leaveDictionary = d.addHistory(h)
 	h.setNumbers(d, h.translateGroups(d))
 }
 

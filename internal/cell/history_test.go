@@ -1,15 +1,19 @@
 package cell
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -326,4 +330,36 @@ func BenchmarkHistory(b *testing.B) {
 			history.Commit(history.Prepare(target, Delta{Watched: watched, Appended: pane}))
 		}
 	})
+}
+
+func TestHistoryCountsTheCopiesOfLongLabels(t *testing.T) {
+	const groupCount, labelLength = 1000, 1000
+	panes := matrix.Steps{Start: testPaneWidth, Interval: testPaneWidth, Count: 1}
+	dictionary := NewDictionary()
+	numbers := dictionary.numberGroups(groupCount, func(index int) labelset.Set {
+		return labelset.FromLabels(labels.FromStrings("id", fmt.Sprintf("%0*d", labelLength, index)))
+	})
+	history := NewHistory(Spec{Merge: Count}, testPaneWidth, 1, topology.Epoch{Number: 1, Watermark: panes.End()})
+	history.setNumbers(dictionary, numbers)
+	require.Greater(t, history.MeasureSize().Groups, 3*groupCount*labelLength)
+}
+
+func TestMeasuredDictionaryReleasesItsHistories(t *testing.T) {
+	dictionary := NewDictionary()
+	dictionary.numberGroups(1, func(int) labelset.Set { return labelset.FromLabels(labels.FromStrings("id", "1")) })
+	history := NewHistory(Spec{Merge: Count}, testPaneWidth, 1, topology.Epoch{})
+	history.adoptDictionary(dictionary)
+	require.Zero(t, dictionary.GetUnsharedBytes())
+	runtime.KeepAlive(history)
+
+	ballast := make([]*int, 4<<20) // It gives each collection a long marking phase.
+	go func() {
+		for t.Context().Err() == nil {
+			dictionary.GetUnsharedBytes()
+		}
+	}()
+	runtime.GC()
+	runtime.GC()
+	require.Eventually(t, func() bool { return dictionary.GetUnsharedBytes() > 0 }, time.Minute, time.Millisecond)
+	runtime.KeepAlive(ballast)
 }

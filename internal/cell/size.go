@@ -22,7 +22,11 @@ func (h *History) Bytes() (current, undo int) {
 }
 
 func (h *History) measureSize() Size {
-	size := Size{Groups: int(h.dictionary.getBytes())/max(h.dictionary.countHistories(), 1) + 4*(cap(h.numbers)+cap(h.groupsByNumber)) + 8*cap(h.correctedEpochs)}
+	// An advance is never refused, and all histories advance at once. So each counts the copies of its labels that one makes:
+	// in the evaluation, in the reply and in the merge.
+	const advanceCopyCount = 3
+	dictionaryBytes := h.dictionary.getBytes() + advanceCopyCount*h.dictionary.GetLongLabelBytes()
+	size := Size{Groups: int(dictionaryBytes)/max(h.dictionary.countHistories(), 1) + 4*(cap(h.numbers)+cap(h.groupsByNumber)) + 8*cap(h.correctedEpochs)}
 	for _, t := range h.tiles {
 		size.Cells += t.getBytes()
 	}

@@ -95,6 +95,16 @@ func (c *dictionaryCache) listDictionaries(requests []operator.Request) []*cell.
 	return dictionaries
 }
 
+// sumLongLabelBytes takes a result of listDictionaries.
+func sumLongLabelBytes(dictionaries []*cell.Dictionary) (bytes int64) {
+	for _, dictionary := range dictionaries {
+		if dictionary != nil {
+			bytes += dictionary.GetLongLabelBytes()
+		}
+	}
+	return bytes
+}
+
 // newReceivers returns a receiver for each dictionary that is not nil.
 func newReceivers(dictionaries []*cell.Dictionary, sender topology.NodeID) []*cell.Receiver {
 	receivers := make([]*cell.Receiver, len(dictionaries))

@@ -143,6 +143,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope as
 	merged, memory := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: newEpochBounds()}, s.NewReservation(ctx)
 	defer memory.Close()
 	dictionaries := s.dictionaries.listDictionaries(batch.Requests)
+	knownLabelBytes := sumLongLabelBytes(dictionaries)
 	missing, err := runFanOut(ctx, s, scope, &fanOut[Outcome]{
 		replyBytes: batch.ExpectedBytes, hedgeDelay: batch.HedgeDelay,
 		isRecurring: slices.ContainsFunc(batch.Requests, func(request operator.Request) bool { return request.Recurring }),
@@ -162,6 +163,9 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope as
 			}
 			merged.merge(part.Bounds)
 			bytes := mergeResults(merged.Results, part, batch.Requests)
+			if !work.GetOrigin(ctx).IsAdvance {
+				bytes += sumLongLabelBytes(dictionaries) - knownLabelBytes
+			}
 			if !slices.ContainsFunc(merged.Results, func(r operator.Result) bool { return r.Err == nil }) {
 				return errAllFailed
 			}

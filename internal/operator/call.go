@@ -225,6 +225,7 @@ func (c *call) releaseResources() {
 	}
 	for _, j := range c.jobs {
 		j.memory.Close()
+		j.labelMemory.Close()
 	}
 }
 

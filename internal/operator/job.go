@@ -44,8 +44,8 @@ type job struct {
 	added, removed sink
 
 	err atomic.Pointer[error]
-	// memory holds the bytes of all accumulators.
-	memory *budget.Reservation
+	// memory holds the bytes of all accumulators, and labelMemory those that the job has added to dictionaries.
+	memory, labelMemory *budget.Reservation
 	// scanWeight is the cost of one of its series in a scan of its own. It sets the job's share of a common scan.
 	scanWeight float64
 	// countMutex guards work and seriesCount while units run.
@@ -57,7 +57,7 @@ type job struct {
 }
 
 func newJob(c *call, x *expression, request *Request, result *Result, steps matrix.Steps) *job {
-	j := &job{expression: x, call: c, request: request, result: result, steps: steps, memory: c.tableAccount.NewReservation()}
+	j := &job{expression: x, call: c, request: request, result: result, steps: steps, memory: c.tableAccount.NewReservation(), labelMemory: c.tableAccount.NewReservation()}
 	if request.Groups != nil {
 		j.selectedGroups = make(map[labels.Labels]bool, len(request.Groups))
 		for _, group := range request.Groups {
@@ -185,9 +185,21 @@ func (j *job) checkMemory(a *accumulator) error {
 	if limit := j.request.MaxBytes; limit > 0 && resultBytes > limit {
 		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.Summary, limit)
 	}
-	err := j.memory.Grow(growth)
+	return j.reserveMemory(j.memory, growth)
+}
+
+// reserveLabels accounts for the growth of a dictionary. The size of a cell.History includes that of its advance.
+func (j *job) reserveLabels(growth int64) error {
+	if growth <= 0 || work.GetOrigin(j.call.ctx).IsAdvance {
+		return nil
+	}
+	return j.reserveMemory(j.labelMemory, growth)
+}
+
+func (j *job) reserveMemory(memory *budget.Reservation, growth int64) error {
+	err := memory.Grow(growth)
 	// A retry cannot help a job that would not fit a mostly idle node.
-	if limit := j.call.config.Budget.GetLimit(); err != nil && jobBytes > limit/4 {
+	if limit := j.call.config.Budget.GetLimit(); err != nil && j.memory.GetBytes()+j.labelMemory.GetBytes()+growth > limit/4 {
 		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.Summary, limit)
 	}
 	return err

@@ -179,7 +179,12 @@ func (w *worker) evaluateJobs(u *unit, steps matrix.Steps) {
 		j := &w.jobs[i]
 		w.binder.work = &j.work
 		j.work[work.OperatorCalls]++
-		if err := w.evaluateJob(j.job, u, steps); err != nil && j.isCorrection && !errors.Is(err, ErrMemoryLimit) {
+		groupBytes := w.binder.addedGroupBytes
+		err := w.evaluateJob(j.job, u, steps)
+		if err == nil {
+			err = j.reserveLabels(w.binder.addedGroupBytes - groupBytes)
+		}
+		if err != nil && j.isCorrection && !errors.Is(err, ErrMemoryLimit) {
 			suspects = append(suspects, j.job)
 		} else if err != nil {
 			j.fail(err)

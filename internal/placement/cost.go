@@ -61,6 +61,8 @@ func newEstimator(config Config, partitionLabel string) *estimator {
 type profile struct {
 	summary     compiler.Summary
 	fingerprint compiler.Fingerprint
+	// sourceGrouped is summary.GroupBySourceLabels.
+	sourceGrouped compiler.Summary
 	// populations is parallel to the selectors. scanKey joins their keys.
 	populations []population
 	scanKey     string
@@ -88,7 +90,7 @@ func (e *estimator) getProfile(target compiler.Summary) *profile {
 	if cached, found := e.profiles.Get(fingerprint); found {
 		return cached
 	}
-	p := &profile{summary: target, fingerprint: fingerprint}
+	p := &profile{summary: target, fingerprint: fingerprint, sourceGrouped: target.GroupBySourceLabels()}
 	_, p.isPinned = target.PinnedValues(e.partitionLabel)
 	for i, selector := range target.Selectors() {
 		p.populations = append(p.populations, findPopulation(target.Tenant, selector.LabelMatchers, e.partitionLabel))
@@ -153,6 +155,14 @@ func (e *estimator) getSize(p *profile) size {
 
 func (p *profile) getShape(s size) cell.Shape {
 	return cell.Shape{Spec: cell.Spec{Merge: p.summary.Merge, K: p.summary.K}, GroupCount: s.groupCount, SeriesPerGroup: s.seriesCount / s.groupCount, LabelBytes: s.labelBytes}
+}
+
+// boundTableBytes predicts the size of a table, as if each computed label had as many values as its sources. Scans are batched by it.
+func (e *estimator) boundTableBytes(p *profile, stepCount int) int64 {
+	if !slices.Equal(p.sourceGrouped.Grouping, p.summary.Grouping) {
+		p = e.getProfile(p.sourceGrouped)
+	}
+	return p.getShape(e.getSize(p)).EstimateTableBytes(stepCount)
 }
 
 // countOperatorWork returns the work on the series of a summary, whose samples begin at

@@ -98,6 +98,17 @@ func TestSizesComeFromTheSample(t *testing.T) {
 	}
 }
 
+func TestTableOfAComputedLabelIsBoundedByItsSource(t *testing.T) {
+	p := newTestPlanner(t)
+	boundBytes := func(text string) int64 {
+		return p.boundTableBytes(p.getProfile(p.describePanel(text, topology.PaneWidth).Summary), 240)
+	}
+	expected := boundBytes(`sum by (instance) (requests)`)
+	require.Equal(t, expected, boundBytes(`sum by (host) (label_replace(requests, "host", "$1", "instance", "(.*)"))`))
+	require.Equal(t, expected, boundBytes(`sum by (b) (label_join(label_join(requests, "a", "", "instance"), "b", "", "a"))`))
+	require.Less(t, boundBytes(`sum by (zone) (label_replace(requests, "host", "$1", "instance", "(.*)"))`), expected/10)
+}
+
 func TestPanelIsLiveOnceItRepeatsUntilItEnds(t *testing.T) {
 	for _, step := range []int64{5000, 15_000, 20_000, 60_000} {
 		p := newTestPlanner(t)

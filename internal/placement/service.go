@@ -160,7 +160,7 @@ func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage 
 		}
 	}
 	seconds := e.estimateSteps(read, readSize, usage.Steps, oldestTime)
-	return time.Duration(seconds * float64(time.Second)), read.getShape(readSize).EstimateTableBytes(usage.Steps.Count)
+	return time.Duration(seconds * float64(time.Second)), e.boundTableBytes(read, usage.Steps.Count)
 }
 
 // ChooseSources implements summary.Policy.

@@ -212,6 +212,31 @@ func sendDistinctQueries(n limitedNode) {
 	n.sendQueries(2, 36_000, "query", func(index int) string { return fmt.Sprintf(`sum(rate(m{instance!="%d"}[5m]))`, index) })
 }
 
+// sendComputedLabels repeats each query, so that it gets tiles. All together have 600 MB of distinct label values.
+func sendComputedLabels(n limitedNode) {
+	harness.Import(n, n.url, formatSeries("wide", 2000, n.now-240_000))
+	n.sendRanges(900, func(index int) string {
+		return fmt.Sprintf(`count(-sum by (computed) (label_replace(wide, "computed", "%01000d$1", "instance", "(.*)")))`, index/3)
+	})
+}
+
+// sendComputedGroups is sendComputedLabels with 400 MB of values that are short enough for partitions to compute.
+func sendComputedGroups(n limitedNode) {
+	harness.Import(n, n.url, formatSeries("wide", 10_000, n.now-240_000))
+	n.sendRanges(600, func(index int) string {
+		return fmt.Sprintf(`count(sum by (computed) (label_replace(wide, "computed", "%0200d$1", "instance", "(.*)")) > -%d)`, index/3, index%3)
+	})
+}
+
+func (n limitedNode) sendRanges(requestCount int, getQuery func(index int) string) {
+	n.sendConcurrently(2, requestCount, "/api/v1/query_range", func(index int) string {
+		return url.Values{
+			"query": {getQuery(index)},
+			"start": {harness.FormatTime(n.now - 240_000)}, "end": {harness.FormatTime(n.now)}, "step": {"15"}, "min_watermark": {harness.FormatTime(n.now)},
+		}.Encode()
+	}, "Content-Type", "application/x-www-form-urlencoded")
+}
+
 func sendPathologicalQueries(n limitedNode) {
 	nest := func(prefix, suffix string, depth int) string {
 		return strings.Repeat(prefix, depth) + "m" + strings.Repeat(suffix, depth)
@@ -236,7 +261,7 @@ func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 	for name, sendLoad := range map[string]func(limitedNode){
 		"compression bombs": sendCompressionBombs, "long labels": sendLongLabels, "large OTLP": sendLargeOTLP, "unread answers": leaveAnswersUnread,
 		"stalled uploads": stallUploads, "distinct queries": sendDistinctQueries, "pathological queries": sendPathologicalQueries,
-		"imported histograms": importHistograms,
+		"imported histograms": importHistograms, "computed labels": sendComputedLabels, "computed groups": sendComputedGroups,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
