@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"panedb/internal/budget"
-	"panedb/internal/coordinator/documents"
 	"panedb/internal/errid"
 	"panedb/internal/topology"
 )
@@ -150,11 +149,11 @@ func (s *Service) getClaims() claimRecord {
 	return decodeClaims(encoded)
 }
 
-func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) ([]byte, error) {
+func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
 	ctx := r.Context()
 	var request claimRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, documents.MaxBytes)).Decode(&request); err != nil {
-		return nil, ErrInvalid.Errorf("read the request: %w", err)
+	if err := decodeRequest(w, r, memory, &request); err != nil {
+		return nil, err
 	} else if version := s.config.Coordinator.Map().ClusterVersion; version < topology.ClusterVersion6 {
 		return nil, ErrInvalid.Errorf("%s needs cluster version %d, and the cluster is at %d", claimPath, topology.ClusterVersion6, version)
 	}

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
 
+	"panedb/internal/api"
 	"panedb/internal/budget"
 	"panedb/internal/coordinator/documents"
 	"panedb/internal/coordinator/metadata"
@@ -82,11 +84,11 @@ type clusterUpdate struct {
 	Backup  *Success `json:"backup,omitempty"`
 }
 
-func (s *Service) serveUpdate(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
+func (s *Service) serveUpdate(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) (_ []byte, err error) {
 	ctx := r.Context()
 	var update clusterUpdate
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, documents.MaxBytes)).Decode(&update); err != nil {
-		return nil, ErrInvalid.Errorf("read the request: %w", err)
+	if err := decodeRequest(w, r, memory, &update); err != nil {
+		return nil, err
 	} else if version := s.config.Coordinator.Map().ClusterVersion; version < topology.ClusterVersion5 {
 		return nil, ErrInvalid.Errorf("%s needs cluster version %d, and the cluster is at %d", updatePath, topology.ClusterVersion5, version)
 	}
@@ -145,4 +147,13 @@ func (s *Service) updateDocument(ctx context.Context, key string, change func(pr
 			return err
 		}
 	}
+}
+
+// decodeRequest reads the JSON body of an admin call.
+func decodeRequest(w http.ResponseWriter, r *http.Request, memory *budget.Reservation, request any) error {
+	err := api.DecodeJSONBody(w, r, documents.MaxBytes, memory, request)
+	if err != nil && !errors.Is(err, budget.ErrExhausted) {
+		return ErrInvalid.Errorf("read the request: %w", err)
+	}
+	return err
 }

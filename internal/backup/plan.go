@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"panedb/internal/budget"
-	"panedb/internal/coordinator/documents"
 	"panedb/internal/errid"
 	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
@@ -46,10 +45,10 @@ type beginRequest struct {
 	Metadata []partition.MetricMetadata `json:"metadata,omitempty"`
 }
 
-func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
+func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) (_ []byte, err error) {
 	var request beginRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, documents.MaxBytes)).Decode(&request); err != nil {
-		return nil, ErrInvalid.Errorf("read the request: %w", err)
+	if err := decodeRequest(w, r, memory, &request); err != nil {
+		return nil, err
 	}
 	isAdopted, version := false, s.config.Coordinator.Map().ClusterVersion
 	switch {
