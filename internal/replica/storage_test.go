@@ -145,7 +145,7 @@ func TestConsecutiveSlowWritesDegradeANode(t *testing.T) {
 		expected uint64
 	}{
 		{logWriter{finishedTicks: [3]uint64{18}}, 18},
-		{logWriter{finishedTicks: [3]uint64{3, 3, 3}, pendingTicks: 2}, 6},
+		{logWriter{finishedTicks: [3]uint64{3, 3, 3}, pendingTicks: 2}, 3},
 		{logWriter{finishedTicks: [3]uint64{18}, pendingTicks: 2}, consensus.DegradedDelay},
 		{logWriter{finishedTicks: [3]uint64{10, 10}}, consensus.DegradedDelay},
 		{logWriter{finishedTicks: [3]uint64{30, 30, 30}}, 30},

@@ -31,11 +31,14 @@ type logWriter struct {
 	finishedTicks [3]uint64
 }
 
-// measureDelay returns the ticks of the longest recent write. Two consecutive ones count together, up to consensus.DegradedDelay:
+// measureDelay returns the ticks of the longest recent write. Two consecutive ones reach consensus.DegradedDelay together:
 // an entry waits for the running write and then for its own, and an epoch needs several entries in sequence.
 func (w *logWriter) measureDelay() uint64 {
-	consecutiveTicks := w.finishedTicks[0] + max(w.pendingTicks, w.finishedTicks[1])
-	return max(w.pendingTicks, slices.Max(w.finishedTicks[:]), min(consecutiveTicks, consensus.DegradedDelay))
+	longestTicks := max(w.pendingTicks, slices.Max(w.finishedTicks[:]))
+	if w.finishedTicks[0]+max(w.pendingTicks, w.finishedTicks[1]) >= consensus.DegradedDelay {
+		return max(longestTicks, consensus.DegradedDelay)
+	}
+	return longestTicks
 }
 
 func (w *logWriter) enqueue(id GroupID, record consensus.Record) {

@@ -3,6 +3,6 @@
 - **Found by:** a model's independent test.
 - **How it showed:** Each fsync of the coordinator took 1.8 s. Queries with `min_watermark` on the two other nodes waited for 14 to 18 s, and the node kept its leaderships. With 3 s it handed them over.
 - **Cause:** Only a single write of 2 s [degraded a node](faulty-disk-keeps-leading.md), but an epoch needs about eight writes in sequence.
-- **Fix:** Two consecutive writes count together, so fsyncs of 1 s degrade a node. The longest interruption was then 3.1 s (one run). The sum is capped at the threshold, so that the comparison of slower disks is unchanged.
+- **Fix:** Two consecutive writes count together, so fsyncs of 1 s degrade a node. The longest interruption was then 3.1 s (one run). The sum only decides on that threshold, so the comparison of other delays is unchanged.
 - **Test:** `TestConsecutiveSlowWritesDegradeANode`.
 - **Cost:** Two fsyncs of 1 s move a node's leaderships.
