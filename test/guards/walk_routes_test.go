@@ -91,7 +91,7 @@ func (w *walker) fillNode() {
 	harness.Query(w, w.url, "count(wide)", w.now)
 	harness.WaitUntil(w, func() error {
 		if reply, err := harness.Send(http.MethodGet, w.url+"/api/v1/alerts", ""); err != nil || strings.Count(reply.Body, `"Wide"`) < 2000 {
-			return fmt.Errorf("the alerts are %.100s, with the error %v", reply.Body, err)
+			return fmt.Errorf("the alerts are %.100s, with the error %s", reply.Body, fmt.Sprint(err))
 		}
 		return nil
 	})
