@@ -27,9 +27,9 @@ func (s *site) commitDeletion(cluster *localcluster.Cluster, tenantName, selecto
 	}, "the deletion is committed;")
 }
 
-// finishDeletions moves the watermark past s.end until the cluster has applied its pending deletions.
-func (s *site) finishDeletions(cluster *localcluster.Cluster) {
-	watermark := s.end + 15*minute
+// finishDeletions moves the watermark past end until the cluster has applied its pending deletions.
+func (s *site) finishDeletions(cluster *localcluster.Cluster, end int64) {
+	watermark := end + 15*minute
 	harness.WaitUntil(s.t, func() error {
 		watermark += minute / 4
 		harness.AdvanceWatermark(s.t, cluster, watermark)
@@ -73,7 +73,7 @@ func TestRestoreKeepsWhatASenderWroteUnderARecordedNameDuringADeletion(t *testin
 			if kind != "source" && kind != "beside an install" {
 				s.requireCommand(target, "restore", s3Target)
 			}
-			s.finishDeletions(target)
+			s.finishDeletions(target, s.end)
 			require.Equal(t, expected, harness.Query(t, target.URLs()[0], `sum_over_time(total{instance="h1"}[1h])`, s.end))
 		})
 	}
@@ -119,8 +119,8 @@ func TestRestoredDeletionAppliesAfterOneOfTheNewCluster(t *testing.T) {
 	}, "restore", s3Target)
 	require.NoError(t, err, output)
 	require.Contains(t, output, "Installed 3 partitions")
-	s.finishDeletions(source)
-	s.finishDeletions(target)
+	s.finishDeletions(source, s.end)
+	s.finishDeletions(target, s.end)
 	require.Equal(t, s.readAnswers(source, "anonymous"), s.readAnswers(target, "anonymous"))
 }
 
@@ -148,6 +148,6 @@ func TestAbandonedRestoreLeavesNoDeletionPending(t *testing.T) {
 	require.True(t, s.runKilled(target, false, func(name string, isDone bool) bool { return name == "deletion" && isDone }, "restore", s3Target))
 	s.writeText(target, "blue", fmt.Sprintf("load{instance=\"h1\",n=\"live\"} 1 %d\n", s.end))
 	s.requireCommand(target, "restore", directory, "--abandon", s.listBackups(source, s3Target)[0])
-	s.finishDeletions(target)
+	s.finishDeletions(target, s.end)
 	require.Contains(t, s.queryTenant(target, "blue", `load{n="live"}`, s.end), `"1"`)
 }

@@ -23,9 +23,8 @@ func TestBackupsInS3RestoreByFilesAndBySamples(t *testing.T) {
 	checkRoundTrip(newSite(t))
 }
 
-// The server checks signatures and checksums.
-func TestBackupsInSeaweedFS(t *testing.T) {
-	t.Parallel()
+// startSeaweedFS returns a site with a real S3 server, which checks signatures and checksums.
+func startSeaweedFS(t *testing.T) *site {
 	program, port := harness.FindProgram(t, "weed"), harness.ReservePorts(t)
 	identities := harness.WriteFile(t, "s3.json", fmt.Sprintf(
 		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "Write", "List"]}]}`, buckettest.AccessKeyID, buckettest.SecretKey))
@@ -41,6 +40,12 @@ func TestBackupsInSeaweedFS(t *testing.T) {
 	s := newSiteAt(t, "http://"+harness.FormatAddress(port+6))
 	harness.StartProgram(t, "env", append(append(s.variables[:len(s.variables):len(s.variables)], program), arguments...)...)
 	harness.WaitUntil(t, func() error { return buckettest.CreateBucket(t.Context(), "http://"+harness.FormatAddress(port+6)) })
+	return s
+}
+
+func TestBackupsInSeaweedFS(t *testing.T) {
+	t.Parallel()
+	s := startSeaweedFS(t)
 	source := checkRoundTrip(s)
 
 	command := s.newCommand(source.URLs()[0], source.AdminToken, "backup", s3Target)
