@@ -123,8 +123,11 @@ func List(ctx context.Context, options TargetOptions, progress *Progress) (backu
 	return s.listBackups(ctx, ids)
 }
 
+// maxPrunedBackups bounds how often a command continues with a newer backup. One that is slower than the source's pruning would never end.
+const maxPrunedBackups = 5
+
 // visitBackup keeps a backup from being pruned during visit, unless the target is read-only. An empty
-// id selects the newest, unless checkNewest fails for the IDs of all backups.
+// id selects the newest, and then its successor if that is pruned, unless checkNewest fails for the IDs of all backups.
 func (s *targetSession) visitBackup(ctx context.Context, id string, checkNewest func(ids []string) error, visit func(context.Context, *repository.Manifest) error) (hasBackup bool, err error) {
 	s.progress.StartStage("listing the target", 1)
 	isNewest := id == ""
@@ -146,16 +149,24 @@ func (s *targetSession) visitBackup(ctx context.Context, id string, checkNewest 
 		return true, err
 	}
 	backup, err := s.repository.ReadManifest(ctx, id)
-	if isNewest && errors.Is(err, bucket.ErrNotFound) {
-		if ids, _ := s.repository.ListBackups(ctx); len(ids) > 0 && ids[len(ids)-1] != id { // It was pruned before the lock.
-			return s.visitBackup(ctx, "", checkNewest, visit)
-		}
-	}
 	if err == nil {
 		err = s.repository.CheckChunks(ctx, backup)
 	}
 	if err == nil {
 		err = visit(ctx, backup)
+	}
+	// Pruning can precede the lock, and a read-only target gives none. A restore reads all chunks before it saves a sample.
+	if errors.Is(err, ErrInvalid) || errors.Is(err, bucket.ErrNotFound) {
+		if ids, _ := s.repository.ListBackups(ctx); len(ids) > 0 && !slices.Contains(ids, id) {
+			if backup != nil {
+				s.prunedCount++
+			}
+			if isNewest && s.prunedCount <= maxPrunedBackups {
+				return s.visitBackup(ctx, "", checkNewest, visit)
+			} else if backup != nil {
+				return true, fmt.Errorf("backup %s was pruned while it was read; allow this command to write its lock to the target, or keep more backups: %w", id, err)
+			}
+		}
 	}
 	if errors.Is(err, ErrInvalid) {
 		err = fmt.Errorf("backup %s: %w; --backup selects another, and `panedb backup --list` prints them", id, err)

@@ -73,6 +73,8 @@ type targetSession struct {
 	nodeSlots sync.Map
 	// nodeTimeout, unless it is 0, ends the retries of a request that its node fails.
 	nodeTimeout time.Duration
+	// prunedCount counts the backups that were pruned during visitBackup.
+	prunedCount int
 }
 
 func openTarget(ctx context.Context, client api.Client, options TargetOptions, progress *Progress) (*targetSession, error) {

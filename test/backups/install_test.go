@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -213,4 +215,40 @@ func TestNodeThatIsDownDuringTheInstallCatchesUp(t *testing.T) {
 	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 4 partitions")
 	target.Nodes[0].Kill()
 	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+}
+
+// The restore cannot write its lock, and the source prunes its backup at the first read of a chunk.
+func TestReadOnlyRestoreContinuesWithTheSuccessorOfAPrunedBackup(t *testing.T) {
+	t.Parallel()
+	for _, partitionCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(partitionCount, " partitions"), func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": partitionCount})
+			s.writeHistory(source, "anonymous", 32, 10)
+			s.readAnswers(source, "anonymous")
+			s.requireCommand(source, "backup", s3Target)
+			var isPruning atomic.Bool
+			pruneBackup := sync.OnceFunc(func() {
+				isPruning.Store(true)
+				defer isPruning.Store(false)
+				s.writeText(source, "anonymous", formatHosts(`load{instance="h%d",n="later"} 5`, s.end))
+				s.requireCommand(source, "backup", s3Target, "--keep", "1")
+			})
+			s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+					pruneBackup()
+				} else if r.Method != http.MethodGet && !isPruning.Load() {
+					w.WriteHeader(http.StatusForbidden)
+					fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+			output := s.requireCommand(target, "restore", s3Target)
+			require.Equal(t, s.listBackups(source, s3Target), idPattern.FindAllString(output, -1))
+			require.Equal(t, s.readAnswers(source, "anonymous"), s.readAnswers(target, "anonymous"))
+			require.NotContains(t, s.readStatus(target), "Restore:")
+		})
+	}
 }
