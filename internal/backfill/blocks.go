@@ -115,7 +115,7 @@ func listBlockUnits(ctx context.Context, directory string, externalLabels map[st
 		for start := minTime; start <= maxTime; start += blockUnitWidth {
 			timed = append(timed, timedUnit{start: start, unit: unit{
 				key: fmt.Sprint(b.ULID, "@", start, labels.FromMap(from.addedLabels)), source: from,
-				minTime: start, maxTime: min(start+blockUnitWidth-1, maxTime),
+				minTime: start, maxTime: min(start+blockUnitWidth-1, maxTime), isWhole: b.isFromWholeHead(),
 				read: func(visit func(backup.Series) error) error {
 					return readBlock(b.path, start, start+blockUnitWidth-1, addLabels(from.addedLabels, visit))
 				},

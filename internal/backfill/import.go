@@ -32,6 +32,8 @@ type unit struct {
 	source source
 	// minTime and maxTime bound the samples of a block or of a write-ahead log. Both are 0 for a text file.
 	minTime, maxTime int64
+	// isWhole is false for a text file, and for a block of only some of the samples in its time range.
+	isWhole bool
 	// read calls visit for each series. visit does not keep the slices.
 	read func(visit func(backup.Series) error) error
 }

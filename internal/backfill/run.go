@@ -85,7 +85,7 @@ func (r *tenantRun) sendUnits(ctx context.Context, result *Result) error {
 		if earlier, isFinished := r.state.find(next.key); isFinished {
 			result.SkippedUnitCount, r.oldestTime = result.SkippedUnitCount+1, min(r.oldestTime, earlier.oldestTime)
 		} else {
-			upload, err := r.uploader.Upload(ctx, !hasMetOtherSource && slices.ContainsFunc(r.units[:index], next.overlapsInSource), next.read)
+			upload, err := r.uploader.Upload(ctx, r.findCoverage(index, hasMetOtherSource), next.read)
 			result.SampleCount, r.oldestTime = result.SampleCount+upload.SampleCount, min(r.oldestTime, upload.OldestTime)
 			if r.state.newestTime = max(r.state.newestTime, upload.NewestTime); err == nil {
 				err = r.state.add(finishedUnit{next.key, upload.OldestTime})
@@ -99,6 +99,18 @@ func (r *tenantRun) sendUnits(ctx context.Context, result *Result) error {
 		r.progress.Done.Add(1)
 	}
 	return nil
+}
+
+// findCoverage returns that of the unit at index. A later unit of its source can be in the cluster too, from an earlier run.
+func (r *tenantRun) findCoverage(index int, hasMetOtherSource bool) backup.Coverage {
+	next := r.units[index]
+	switch {
+	case !hasMetOtherSource && slices.ContainsFunc(r.units[:index], next.overlapsInSource):
+		return backup.PartialCoverage
+	case next.isWhole && !slices.ContainsFunc(r.units[:index], next.overlapsInSource) && !slices.ContainsFunc(r.units[index+1:], next.overlapsInSource):
+		return backup.WholeCoverage
+	}
+	return backup.UnknownCoverage
 }
 
 // overlapsInSource reports whether two units of one server or tenant share a time range, as an out-of-order block does with its original.

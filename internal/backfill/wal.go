@@ -30,7 +30,7 @@ func listWALUnits(directory string, blocks []block, externalLabels map[string]st
 		minTime = math.MinInt64
 	}
 	// The log changes, so the unit has no key.
-	return []unit{{source: newSource(filepath.Clean(directory), nil, externalLabels), minTime: minTime, maxTime: math.MaxInt64, read: func(visit func(backup.Series) error) error {
+	return []unit{{source: newSource(filepath.Clean(directory), nil, externalLabels), minTime: minTime, maxTime: math.MaxInt64, isWhole: !hasOutOfOrderLog(directory), read: func(visit func(backup.Series) error) error {
 		return readWAL(directory, blocks, addLabels(externalLabels, visit))
 	}}}, nil
 }

@@ -31,8 +31,8 @@ type restoreOptions struct {
 	skipsHistory bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
-	// replacesSamples, mayInterleave and isFromClient are those of ingest.AppendOptions.
-	replacesSamples, mayInterleave, isFromClient bool
+	// replacesSamples, mayInterleave, hasWholeRuns and isFromClient are those of ingest.AppendOptions.
+	replacesSamples, mayInterleave, hasWholeRuns, isFromClient bool
 	// isImport applies the tenant's relabeling, which the samples of a backup have already passed.
 	isImport bool
 	legacyOptions
@@ -49,6 +49,7 @@ func (o restoreOptions) formatParameters() map[string]int64 {
 	return map[string]int64{
 		"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored),
 		"replaces_samples": formatFlag(o.replacesSamples), "may_interleave": formatFlag(o.mayInterleave), "from_client": formatFlag(o.isFromClient),
+		"whole_runs": formatFlag(o.hasWholeRuns),
 	}
 }
 
@@ -61,6 +62,7 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
 	options.replacesSamples, options.isImport = form.Get("replaces_samples") == "1", options.restoreID == 0
 	options.mayInterleave, options.isFromClient = form.Get("may_interleave") == "1", form.Get("from_client") == "1"
+	options.hasWholeRuns = form.Get("whole_runs") == "1"
 	return options, err
 }
 
@@ -161,7 +163,9 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, opti
 	err := s.announceWrite(ctx, options, newestTime)
 	if err == nil && options.isImport {
 		comparison := recording.ImportComparison{ReplicaLabels: s.config.Coordinator.GetReplicaLabels(), SkipsHistory: options.skipsHistory}
-		samples, err = s.config.Rules.OmitRecordedSamples(ctx, samples, comparison)
+		var hasRuleOutput bool
+		samples, hasRuleOutput, err = s.config.Rules.OmitRecordedSamples(ctx, samples, comparison)
+		options.hasWholeRuns = options.hasWholeRuns && !hasRuleOutput // The cluster's rules are no other source.
 	}
 	if err == nil {
 		err = s.config.Rules.MarkImportedSamples(ctx, samples)
@@ -170,7 +174,8 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, opti
 		return err
 	}
 	err = s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{
-		Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, IsFromClient: options.isFromClient, LabelSettings: options.labelSettings,
+		Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, HasWholeRuns: options.hasWholeRuns,
+		IsFromClient: options.isFromClient, LabelSettings: options.labelSettings,
 	})
 	if isRefusal(err) {
 		return ErrSamplesRefused.Errorf("%v", err)

@@ -109,7 +109,7 @@ type Rules interface {
 	EndRestores(ctx context.Context, ids []int64, revertsRules bool) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
 	MarkImportedSamples(context.Context, []ingest.Sample) error
-	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) ([]ingest.Sample, error)
+	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) (_ []ingest.Sample, hasRuleOutput bool, _ error)
 	RefreshBoundaries(context.Context) error
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }

@@ -80,11 +80,22 @@ type UploadResult struct {
 	NewestTime int64
 }
 
+// Coverage says which other samples the source of an upload has within the time range of each series.
+type Coverage int
+
+const (
+	// UnknownCoverage is that of a text file, whose author can divide the samples in any way.
+	UnknownCoverage Coverage = iota
+	// PartialCoverage means that the source has uploaded others.
+	PartialCoverage
+	// WholeCoverage means that it has no others, so that any saved one is of another source.
+	WholeCoverage
+)
+
 // Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
-// mayInterleave means that the same source has had other samples of their time range.
-func (u *Uploader) Upload(ctx context.Context, mayInterleave bool, read func(visit func(Series) error) error) (UploadResult, error) {
+func (u *Uploader) Upload(ctx context.Context, coverage Coverage, read func(visit func(Series) error) error) (UploadResult, error) {
 	result, options := UploadResult{OldestTime: math.MaxInt64}, u.options
-	options.mayInterleave = mayInterleave
+	options.mayInterleave, options.hasWholeRuns = coverage == PartialCoverage, coverage == WholeCoverage
 	refusal, err := u.sendPages(ctx, options, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {

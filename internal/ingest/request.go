@@ -28,15 +28,15 @@ const maxPooledBytes = 8 << 20
 // request is the state of one write on the node that received it. Its slices
 // are reused through requestPool.
 type request struct {
-	service                  *Service
-	cluster                  *topology.Map
-	reservation              reservation
-	flags                    store.Flags
-	isRestore, mayInterleave bool   // see partition.Samples
-	keepsLabels              bool   // see AppendOptions
-	body                     []byte // as it was sent, if compressed
-	encoding                 string // of body
-	batch                    batch.Batch
+	service                                *Service
+	cluster                                *topology.Map
+	reservation                            reservation
+	flags                                  store.Flags
+	isRestore, mayInterleave, hasWholeRuns bool   // see partition.Samples
+	keepsLabels                            bool   // see AppendOptions
+	body                                   []byte // as it was sent, if compressed
+	encoding                               string // of body
+	batch                                  batch.Batch
 	// pooledBuffer is the origin of batch.Buffer, or nil while the batch has none.
 	pooledBuffer *[]byte
 	// isRestorable is set if restoreBuffer can decompress body again.
@@ -90,7 +90,7 @@ func (s *Service) startRequest() (*request, error) {
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedCounts, r.tenantState = 0, savedCounts{}, tenantState{}
-	r.hasIncompleteBody, r.keepsLabels, r.isRestore, r.mayInterleave = false, false, false, false
+	r.hasIncompleteBody, r.keepsLabels, r.isRestore, r.mayInterleave, r.hasWholeRuns = false, false, false, false, false
 	r.deletionCounts, r.isOutdated, r.deliveries = nil, false, deliveryRecord{}
 	clockSpread, isClockConfirmed := s.config.GetClockSpread()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
@@ -220,8 +220,8 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 			r.shares = append(r.shares, share{
 				partition: topology.PartitionID(id), rowIndexes: r.rowIndexes[start:end], condition: r.newCondition(topology.PartitionID(id)),
 				samples: partition.Samples{
-					MayInterleave: r.mayInterleave,
-					Flags:         r.flags, HasRepeats: r.batch.SeriesMajor, Hashes: columns.Hashes[start:end],
+					MayInterleave: r.mayInterleave, HasWholeRuns: r.hasWholeRuns,
+					Flags: r.flags, HasRepeats: r.batch.SeriesMajor, Hashes: columns.Hashes[start:end],
 					Timestamps: columns.Timestamps[start:end], Values: columns.Values[start:end],
 				},
 			})

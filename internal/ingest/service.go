@@ -191,8 +191,8 @@ type AppendOptions struct {
 	// IsFromClient marks imported samples that a client has written during a pending deletion, and that it must
 	// not take for the points of a rule. They have no Sender. It has no effect before topology.ClusterVersion7.
 	IsFromClient bool
-	// MayInterleave is that of partition.Samples.
-	MayInterleave bool
+	// MayInterleave and HasWholeRuns are those of partition.Samples.
+	MayInterleave, HasWholeRuns bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
 	BypassSeriesLimits bool
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
@@ -266,6 +266,7 @@ func (r *request) applyOptions(options AppendOptions) {
 	r.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive {
 		r.flags |= partition.FromArchive
+		r.hasWholeRuns = options.HasWholeRuns && r.cluster.ClusterVersion >= topology.ClusterVersion7
 		r.mayInterleave = options.MayInterleave && r.cluster.ClusterVersion >= topology.ClusterVersion6
 		if differences>>labelSettingBits != 0 {
 			r.batch.SetReplicaLabels(r.service.config.GetReplicaLabels())

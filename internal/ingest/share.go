@@ -245,6 +245,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 		ReplicaDeltas: samples.ReplicaDeltas,
 		IsRestore:     samples.IsRestore,
 		MayInterleave: samples.MayInterleave,
+		HasWholeRuns:  samples.HasWholeRuns,
 		MergesStreams: samples.MergesStreams,
 		Keys:          selectElements(samples.Keys, indexes),
 	}

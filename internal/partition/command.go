@@ -61,7 +61,7 @@ const (
 	holdsRestoredSenders
 	allowsInterleaving // from topology.ClusterVersion6 on
 	holdsMergeTags     // likewise
-	mergesStreams      // from topology.ClusterVersion7 on
+	mergesStreams      // from topology.ClusterVersion7 on; see splitSharedBit
 	replicaDeltasShift = 6
 )
 
@@ -88,6 +88,11 @@ func newWriteOptions(senders []SenderID, instruments []uint64, mergeTags []Merge
 	return options
 }
 
+// splitSharedBit returns the meaning of mergesStreams. A write with FromArchive has no streams, so there it is Samples.HasWholeRuns.
+func (o writeOptions) splitSharedBit(flags store.Flags) (isMerging, hasWholeRuns bool) {
+	return o&mergesStreams != 0 && flags&FromArchive == 0, o&mergesStreams != 0 && flags&FromArchive != 0
+}
+
 func (o writeOptions) getReplicaDeltas() topology.ReplicaDeltas {
 	return topology.ReplicaDeltas(o >> replicaDeltasShift)
 }
@@ -111,6 +116,7 @@ type writeCommand struct {
 	isRestore     bool
 	mayInterleave bool
 	mergesStreams bool
+	hasWholeRuns  bool
 	// isElected is set for the due samples of an election. No log has it.
 	isElected bool
 }
@@ -125,7 +131,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	if kind == kindWrite3 {
-		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeTags, w.replicaDeltas, w.isRestore, w.mayInterleave, w.mergesStreams)))
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeTags, w.replicaDeltas, w.isRestore, w.mayInterleave, w.mergesStreams || w.hasWholeRuns)))
 	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -161,7 +167,8 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 		decoder.Failf("flags %#x in a write of kind %d", w.flags, kind)
 	}
 	w.replicaDeltas, w.isRestore, w.keys = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, decodeKeys(decoder)
-	w.mayInterleave, w.mergesStreams = options&allowsInterleaving != 0, options&mergesStreams != 0
+	w.mayInterleave = options&allowsInterleaving != 0
+	w.mergesStreams, w.hasWholeRuns = options.splitSharedBit(w.flags)
 	start, count := len(w.values), decodeValueCount(decoder)
 	w.values = slices.Grow(w.values, count)[:start+count]
 	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]

@@ -42,6 +42,7 @@ type pairTest struct {
 	seriesNumber, watermarkOffset int64
 	replicaDeltas                 topology.ReplicaDeltas
 	isRestore, mayInterleave      bool
+	hasWholeRuns                  bool
 }
 
 // pairSpan separates the series of a pairTest in time.
@@ -69,7 +70,7 @@ func (p *pairTest) applyWrite(flags store.Flags, list ...delivery) WriteResult {
 	}
 	samples := newSamples(flags|UsesVersion3, converted...)
 	samples.ReplicaDeltas, samples.IsRestore = p.replicaDeltas, p.isRestore && flags&FromArchive != 0
-	samples.MayInterleave = p.mayInterleave
+	samples.MayInterleave, samples.HasWholeRuns = p.mayInterleave, p.hasWholeRuns
 	if list[0].delta != 0 {
 		for _, sent := range list {
 			samples.Deltas = append(samples.Deltas, sent.delta)

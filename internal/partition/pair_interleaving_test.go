@@ -58,6 +58,39 @@ func TestScrapesOfASecondSourceAreRefusedAtAnyInterval(t *testing.T) {
 	}
 }
 
+func TestWholeRunIsRefusedAroundASampleOfAnotherSource(t *testing.T) {
+	listDeliveries := func(seconds []int64) (list []delivery) {
+		for _, second := range seconds {
+			list = append(list, delivery{offset: 1000 * second})
+		}
+		return list
+	}
+	p := newVersion6PairTest(t)
+	p.hasWholeRuns = true
+	for name, test := range map[string]struct {
+		stored, added []int64
+		isRefused     bool
+	}{
+		"two scrapes each":           {[]int64{0, 15}, []int64{7, 22}, true},
+		"irregular":                  {[]int64{0, 3, 50, 61, 200}, []int64{1, 40, 45, 300}, true},
+		"one stored scrape":          {[]int64{20}, []int64{0, 15, 30, 45}, true},
+		"a common sample":            {[]int64{0, 15}, []int64{0, 22}, false},
+		"a filled gap":               {[]int64{0, 100}, []int64{30, 45}, false},
+		"a successor":                {[]int64{0, 15}, []int64{22, 37}, false},
+		"an overlap of under a gap":  {[]int64{0, 15, 30, 45}, []int64{40, 55, 70, 85}, false},
+		"the same samples once more": {[]int64{0, 3, 50}, []int64{0, 3, 50}, false},
+	} {
+		p.send(importFlags, listDeliveries(test.stored)...)
+		if test.isRefused {
+			p.requireImportResult(listDeliveries(test.added), [3]int{len(test.added), 0, 0}, name)
+			p.requireValueCount(len(test.stored), name)
+		} else {
+			p.send(importFlags, listDeliveries(test.added)...)
+			p.requireValueCount(len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(test.stored, test.added))))), name)
+		}
+	}
+}
+
 func TestInterleavedSamplesOfOneSourceAreSaved(t *testing.T) {
 	p, first, second := newVersion6PairTest(t), listScrapes(0, 30_000, 0, 0, 20), listScrapes(0, 30_000, 15_000, 0, 20)
 	// A run that has the stored samples too is of their source.

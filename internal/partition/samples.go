@@ -35,6 +35,8 @@ type Samples struct {
 	IsRestore bool
 	// MayInterleave is that of pair.ImportedRun. It needs topology.ClusterVersion6.
 	MayInterleave bool
+	// HasWholeRuns sets pair.ImportedRun.IsWhole. It needs FromArchive and topology.ClusterVersion7.
+	HasWholeRuns bool
 	// MergesStreams is set if several OTLP streams can share a series. It needs topology.ClusterVersion7; see delta_sums.go.
 	MergesStreams bool
 	// Keys holds validated series keys. It is needed only for new series; the
@@ -70,7 +72,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave, s.MergesStreams)))
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave, s.MergesStreams || s.HasWholeRuns)))
 	encodeRuns(encoder, s.Senders, 0)
 	encodeRuns(encoder, s.Instruments, 0)
 	encodeRuns(encoder, s.MergeTags, 0)
@@ -99,7 +101,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
 	s.MergeTags = appendOptionalRuns(decoder, s.MergeTags[:0], count, options&holdsMergeTags != 0)
 	s.ReplicaDeltas, s.IsRestore, s.MayInterleave = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, options&allowsInterleaving != 0
-	s.MergesStreams = options&mergesStreams != 0
+	s.MergesStreams, s.HasWholeRuns = options.splitSharedBit(s.Flags)
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
 		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
@@ -147,7 +149,7 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
 		instruments: samples.Instruments, mergeTags: samples.MergeTags, replicaDeltas: samples.ReplicaDeltas,
-		isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave, mergesStreams: samples.MergesStreams,
+		isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave, mergesStreams: samples.MergesStreams, hasWholeRuns: samples.HasWholeRuns,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)

@@ -19,5 +19,15 @@
 - **Wrong guess:** the option was first set beside `IsRestore`, which only writes with senders get. `TestOverlappingBlocksOfOneServerAreImportedWhole` showed it.
 - **Tests:** `TestTextFilesOfTwoServersDoNotMerge`, `TestSecondServerIsNotImportedIntoTheSeriesOfTheFirst`, `TestScrapesOfASecondSourceAreRefusedAtAnyInterval`, `TestInterleavedSamplesOfOneSourceAreSaved`.
 - **Cost:** one scan of timestamps for each imported run of three or more samples, from cluster version 6 on. An import of several text files reads them once more. Two files of one unlabeled sender that alternate scrape by scrape are refused, since two servers give the same bytes.
-- **Not detected:** across commands, a second source whose series has no regular interval, or under three samples in a unit. Pages and writes no longer end with such a remainder.
-  The expected failure is `TestShortSeriesOfTwoUnlabeledServersMerge`.
+
+## Short and irregular series of blocks
+
+- **Found by:** a model's reading of the fix above, and then reproduced.
+- **Showed as:** two commands imported the blocks of two servers without labels. A common series of two scrapes merged, with exit status 0.
+- **Cause:** only a regular interval showed a second source.
+- **Fix:** the command states a fact instead. A block of a whole head, or a write-ahead log without out-of-order samples, has every sample of its source in its time range, unless another unit of that source overlaps it. A stored sample within such a *whole* run is of another source, so the partition refuses the run.
+  Two cases pass, as before. A run that shares a timestamp with the stored samples is of their source, which may have deleted a part since. And if both sides are regular, the older rule decides, which lets a successor overlap by one scrape.
+- **Format:** all bits of the write options were taken. The bit of `mergesStreams` has no meaning in a write with `FromArchive`, and there it now marks whole runs, from cluster version 7.
+- **Tests:** `TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst`, `TestWholeRunIsRefusedAroundASampleOfAnotherSource`.
+- **Cost:** the scan of timestamps now also runs for runs of under three samples. If an out-of-order block was imported by itself, a later command with the block that it overlaps is refused in their short or irregular series; one command with both passes.
+- **No fix is possible** for OpenMetrics files and `/api/v1/import`. Their author may divide one source's samples in any way, so the same bytes are valid as a second part and wrong as a second server. Nor for a series of one sample in each source, which equals a succession. `TestShortSeriesOfTwoUnlabeledServersMerge` is the expected failure.

@@ -11,8 +11,8 @@
 - **Found by:** the same test.
 - **How it showed:** The cluster had stored points of `job:load:sum` on its 15 s grid. The import of a Prometheus with the same rule, 7 s off that grid, exited with 1 and advised another `--external-label`, which would have doubled every raw series. The points of the unstored 11 minutes were saved beside the computed ones. Release bbeab1f exited with 0, and doubled all.
 - **Cause:** The partition compares with stored recorded points as with scrapes, and cannot see the computed ones.
-- **Fix:** The node that takes a page reads the cluster's own points of its recorded series, stored and computed, and omits each imported sample in a step that has one. A stored point is the cluster's own if it is on the rule's grid and closely follows a sample of `panedb_rule_stored`.
+- **Fix:** The node that takes a page reads the cluster's own points of its recorded series, stored and computed, and omits each imported sample in a step that has one. It does the same for `ALERTS` and `ALERTS_FOR_STATE`. A stored point is the cluster's own if it is on the rule's grid and closely follows a sample of `panedb_rule_stored` or `panedb_rule_evaluated`.
 - **Rejected:** Omitting every sample in the rule's time range. That drops the series of another site, which the cluster's rule never saw. Taking any stored point on the grid for the cluster's own drops the start of each unit of a source with aligned evaluations and a shorter interval.
-- **Tests:** `TestImportOfAServerWithTheSameRuleDoublesNoPoint`, `TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded`.
+- **Tests:** `TestImportOfAServerWithTheSameRuleDoublesNoPoint`, `TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded`, `TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten`.
 - **Cost:** Up to three reads for each 1,024 imported series of a recorded name. Not measured.
 - **Limit:** A restore drops the `panedb_rule_stored` series, so beside restored points the partition still refuses the imported ones.

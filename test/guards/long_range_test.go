@@ -31,7 +31,7 @@ func startSmallNode(t *testing.T, listSeries func(now int64) []backup.Series) (n
 	harness.Import(t, nodeURL, fmt.Sprintf("up 1 %d\n", now))
 	uploader, err := backup.NewUploader(t.Context(), api.Client{URL: nodeURL, Token: cluster.AdminToken, HTTP: http.DefaultClient}, new(backup.Progress))
 	require.NoError(t, err)
-	_, err = uploader.Upload(t.Context(), false, func(visit func(backup.Series) error) error {
+	_, err = uploader.Upload(t.Context(), backup.UnknownCoverage, func(visit func(backup.Series) error) error {
 		for _, series := range listSeries(now) {
 			if err := visit(series); err != nil {
 				return err

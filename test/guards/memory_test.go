@@ -178,7 +178,7 @@ func importHistograms(n limitedNode) {
 			if !assert.NoError(n, err) {
 				return
 			}
-			_, err = uploader.Upload(n.Context(), false, func(visit func(backup.Series) error) error {
+			_, err = uploader.Upload(n.Context(), backup.UnknownCoverage, func(visit func(backup.Series) error) error {
 				labeled := series
 				labeled.Labels = labels.FromStrings("__name__", "latency", "instance", strconv.Itoa(index))
 				return visit(labeled)

@@ -39,6 +39,16 @@ func TestSecondServerIsNotImportedIntoTheSeriesOfTheFirst(t *testing.T) {
 	requireImport(t, cluster, second, "--external-label", "server=second")
 }
 
+func TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst(t *testing.T) {
+	t.Parallel()
+	cluster, start := startSingleNode(t), new(fleet).startBeforeNow(day).start
+	requireImport(t, cluster, writeBlock(t, t.TempDir(), start, start+2*minute))
+	output, err := runImport(t, cluster, writeBlock(t, t.TempDir(), start+7000, start+2*minute))
+	require.Error(t, err)
+	require.Contains(t, output, "import-sources-merge: 4 refused")
+	require.EqualValues(t, 4, countLoadSamples(t, cluster, start+minute))
+}
+
 func TestOverlappingBlocksOfOneServerAreImportedWhole(t *testing.T) {
 	t.Parallel()
 	cluster, start, directory := startSingleNode(t), new(fleet).startBeforeNow(day).start, t.TempDir()

@@ -12,7 +12,7 @@ import (
 	"panedb/test/harness"
 )
 
-// Two scrapes show no interval, so nothing tells the second server from further samples of the first.
+// Two scrapes show no interval, and a line need not have all samples of its time range. So nothing tells the second server from further samples of the first.
 func TestShortSeriesOfTwoUnlabeledServersMerge(t *testing.T) {
 	t.Parallel()
 	cluster, start := harness.StartCluster(t, 1, map[string]any{"partitions": 1}), time.Now().Add(-2*time.Hour).UnixMilli()

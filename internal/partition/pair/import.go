@@ -23,7 +23,9 @@ type ImportedRun struct {
 	IsRestore bool
 	// MayInterleave means that the source of the run has itself saved other samples of its time range.
 	MayInterleave bool
-	Timestamps    []int64 // ascending
+	// IsWhole means that the source has no other sample of the series between its first and its last.
+	IsWhole    bool
+	Timestamps []int64 // ascending
 }
 
 // getWriter returns 0 in a restore, whose source has already deduplicated the samples among each other.
@@ -57,9 +59,12 @@ func (t *Tracker) ClassifyImportedRun(run *ImportedRun, flush func()) (deduplica
 		})
 	}
 	// Deltas can be distinct however close they are.
-	if len(doubled) == 0 && !run.MayInterleave && len(run.Timestamps) >= minGridLength && len(t.Deltas.ListRecords(id, math.MinInt64)) == 0 {
+	if len(doubled) == 0 && !run.MayInterleave && (run.IsWhole || len(run.Timestamps) >= minGridLength) && len(t.Deltas.ListRecords(id, math.MinInt64)) == 0 {
 		flush()
-		doubled = ListInterleavedScrapes(run.Timestamps, t.Store.ListTimestamps(id, first-margin-storedGridMargin, last+margin+storedGridMargin))
+		stored := t.Store.ListTimestamps(id, first-margin-storedGridMargin, last+margin+storedGridMargin)
+		if doubled = ListInterleavedScrapes(run.Timestamps, stored); len(doubled) == 0 && run.IsWhole && !isPair {
+			doubled = listSamplesAroundForeign(run.Timestamps, stored)
+		}
 	}
 	if isPair {
 		return append(deduplicated, doubled...), nil

@@ -67,6 +67,21 @@ func ListInterleavedScrapes(added, stored []int64) (indexes []int) {
 	return indexes
 }
 
+// listSamplesAroundForeign takes the ascending timestamps of a whole run, and those that are stored. It returns all indexes of whole if a
+// stored sample within it shows another source, and they share none. If both have a scrape interval, ListInterleavedScrapes decides instead.
+func listSamplesAroundForeign(whole, stored []int64) (indexes []int) {
+	next, _ := slices.BinarySearch(stored, whole[0])
+	if next == len(stored) || stored[next] >= whole[len(whole)-1] || slices.ContainsFunc(whole, func(timestamp int64) bool { return hasTimestampWithin(stored, timestamp, 0) }) {
+		return nil
+	}
+	_, isWholeRegular := newScrapeGrid(whole)
+	_, isStoredRegular := newScrapeGrid(stored)
+	for index := 0; index < len(whole) && (!isWholeRegular || !isStoredRegular); index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // hasTimestampWithin reports whether one of the ascending timestamps is at most distance from timestamp.
 func hasTimestampWithin(timestamps []int64, timestamp, distance int64) bool {
 	next, _ := slices.BinarySearch(timestamps, timestamp-distance)

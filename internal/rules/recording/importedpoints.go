@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -19,7 +20,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// A Prometheus with the cluster's rules evaluates them at other times. Where both have recorded a series, the cluster's points stay alone.
+// A Prometheus with the cluster's rules evaluates them at other times. Where both have written a series, the cluster's points stay alone.
 
 // maxComparedSeries bounds the imported series of one read.
 const maxComparedSeries = 1024
@@ -39,40 +40,51 @@ type importedRun struct {
 	samples []ingest.Sample
 }
 
-// OmitRecordedSamples returns samples without those that fall into a step at which a rule has recorded their series. It reuses the slice.
-func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison ImportComparison) ([]ingest.Sample, error) {
+// ruleOutput identifies the rules that can write a series: those of a recorded name, or of an alertname.
+type ruleOutput struct{ metricName, alertName string }
+
+// OmitRecordedSamples returns samples without those that fall into a step at which a rule has written their series. It reuses
+// the slice. hasRuleOutput reports that a rule can write the series of any.
+func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison ImportComparison) (_ []ingest.Sample, hasRuleOutput bool, _ error) {
 	set := s.GetRuleSet()
 	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
-	if err != nil || published.Watermark == 0 || len(set.Recordings) == 0 {
-		return samples, err
+	if err != nil || published.Watermark == 0 || len(set.AllRules) == 0 {
+		return samples, false, err
 	}
-	runsByName := map[*ruleset.Recording][]importedRun{}
+	runsByOutput := map[ruleOutput][]importedRun{}
 	for start, end := 0, 0; start < len(samples); start = end {
-		for end++; end < len(samples) && labels.Equal(samples[start].Labels, samples[end].Labels); {
+		series := samples[start].Labels
+		for end++; end < len(samples) && labels.Equal(series, samples[end].Labels); {
 			end++
 		}
-		if recorded := set.Recordings[samples[start].Labels.Get(model.MetricNameLabel)]; recorded != nil {
-			saved := labels.NewBuilder(samples[start].Labels).Del(comparison.ReplicaLabels...).Labels()
-			runsByName[recorded] = append(runsByName[recorded], importedRun{saved, start, samples[start:end]})
+		output := ruleOutput{metricName: series.Get(model.MetricNameLabel)}
+		if output.metricName == ruleset.AlertsMetric || output.metricName == ruleset.ForStateMetric {
+			output.alertName = series.Get(model.AlertNameLabel)
+		}
+		if output.alertName != "" || set.Recordings[output.metricName] != nil {
+			runsByOutput[output] = append(runsByOutput[output], importedRun{labels.NewBuilder(series).Del(comparison.ReplicaLabels...).Labels(), start, samples[start:end]})
 		}
 	}
 	isOmitted := make([]bool, len(samples))
-	for recorded, all := range runsByName {
+	for output, all := range runsByOutput {
+		rules := slices.DeleteFunc(slices.Clone(set.AllRules), func(member *ruleset.Rule) bool {
+			return member.Name != cmp.Or(output.alertName, output.metricName) || member.IsRecording != (output.alertName == "")
+		})
+		if len(rules) == 0 {
+			continue
+		}
+		hasRuleOutput = true
 		for runs := range slices.Chunk(all, maxComparedSeries) {
-			own, err := s.readOwnPoints(ctx, published, set, recorded, runs, !comparison.SkipsHistory)
+			own, err := s.readOwnPoints(ctx, published, set, rules, runs, rules[0].IsRecording && !comparison.SkipsHistory)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			for _, run := range runs {
 				points := own[run.labels.String()]
 				for index := 0; len(points) > 0 && index < len(run.samples); index++ {
-					isOmitted[run.start+index] = slices.ContainsFunc(recorded.Rules, func(member *ruleset.Rule) bool {
-						time := run.samples[index].Timestamp
-						if member.Until == 0 { // The rule continues a series that its newest step has.
-							time = min(time, member.GetLastVisibleTime(published))
-						}
-						step := cell.AlignDown(time, member.StepInterval)
-						return points[step] && step > member.Since && member.Recorded.GetNextSampleTime(step-1) == step
+					isOmitted[run.start+index] = slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
+						step := findOwnStep(published, member, run.samples[index].Timestamp)
+						return points[step] && step > member.Since && (member.Until == 0 || step <= member.Until)
 					})
 				}
 			}
@@ -84,27 +96,38 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 			kept = append(kept, sample)
 		}
 	}
-	return kept, nil
+	return kept, hasRuleOutput, nil
 }
 
-// readOwnPoints returns, by the text of their labels, the times near runs at which the rules of a name have recorded a value.
-func (s *Service) readOwnPoints(ctx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, runs []importedRun, includesUnstored bool) (map[string]map[int64]bool, error) {
+// findOwnStep returns the step of a rule whose sample stands for a time. A current rule continues the series of its newest step.
+func findOwnStep(published topology.Published, member *ruleset.Rule, time int64) int64 {
+	if member.Until == 0 {
+		time = min(time, published.Watermark-max(member.QueryOffset.Milliseconds(), 0))
+	}
+	return cell.AlignDown(time, member.StepInterval)
+}
+
+// readOwnPoints returns, by the text of their labels, the times near runs at which rules, of one ruleOutput, have written a value.
+func (s *Service) readOwnPoints(ctx context.Context, published topology.Published, set *ruleset.Set, rules []*ruleset.Rule, runs []importedRun, includesUnstored bool) (map[string]map[int64]bool, error) {
 	selection := selectRuns(runs)
 	selection.Tenant, selection.MaxTime = s.Config.Tenant, min(selection.MaxTime, published.Watermark)
-	oldestTime := selection.MinTime
-	for _, member := range recorded.Rules {
-		selection.MinTime = min(selection.MinTime, min(oldestTime, member.GetLastVisibleTime(published))-member.StepInterval)
+	oldestTime, since, markerMetric, markerKeys := selection.MinTime, int64(math.MaxInt64), ruleeval.EvaluatedMetric, []string(nil)
+	for _, member := range rules {
+		selection.MinTime, since, markerKeys = min(selection.MinTime, findOwnStep(published, member, oldestTime)), min(since, member.Since), append(markerKeys, member.RuleID)
 	}
-	if selection.MinTime = max(selection.MinTime, recorded.Since); selection.MinTime > selection.MaxTime {
+	if rules[0].IsRecording {
+		markerMetric, markerKeys = BoundaryMetric, []string{rules[0].Name}
+	}
+	if selection.MinTime = max(selection.MinTime, since); selection.MinTime > selection.MaxTime {
 		return nil, nil
 	}
-	// Only the steps that closely follow a boundary are the cluster's own. Any others were imported too.
-	boundaries, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{
+	// Only the steps that closely follow a marker are the cluster's own. Any others were imported too.
+	markers, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{
 		Tenant: s.Config.Tenant, MinTime: selection.MinTime - maxStoreRange, MaxTime: selection.MaxTime,
-		MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(BoundaryMetric), labels.MustNewMatcher(labels.MatchEqual, ruleeval.RuleLabel, recorded.Name)}},
+		MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(markerMetric), rewrite.NewSetMatcher(labels.MatchRegexp, ruleeval.RuleLabel, markerKeys)}},
 	})
 	var stored, unstored []summary.Series
-	if err == nil && len(boundaries) > 0 {
+	if err == nil && len(markers) > 0 {
 		stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	}
 	if err == nil && includesUnstored {
@@ -129,8 +152,10 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 	}
 	addPoints(unstored, func(int64) bool { return true })
 	addPoints(stored, func(time int64) bool {
-		count, _ := slices.BinarySearch(boundaries[0].Timestamps, time)
-		return count > 0 && time-boundaries[0].Timestamps[count-1] <= maxStoreRange
+		return slices.ContainsFunc(markers, func(marker summary.Series) bool {
+			count, _ := slices.BinarySearch(marker.Timestamps, time+1)
+			return count > 0 && time-marker.Timestamps[count-1] <= maxStoreRange
+		})
 	})
 	return own, err
 }

@@ -23,7 +23,7 @@ func TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded(t *testing.T) {
 		for _, step := range steps {
 			samples = append(samples, ingest.Sample{Labels: series, Timestamp: startTime + step*pane + 7000})
 		}
-		samples, err := node.OmitRecordedSamples(t.Context(), samples, comparison)
+		samples, _, err := node.OmitRecordedSamples(t.Context(), samples, comparison)
 		require.NoError(t, err)
 		for _, sample := range samples {
 			kept = append(kept, (sample.Timestamp-7000-startTime)/pane)
@@ -39,4 +39,17 @@ func TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded(t *testing.T) {
 	require.Equal(t, []int64{-400, -1}, listKeptSteps(replica, ImportComparison{ReplicaLabels: []string{"replica"}}, steps...))
 	require.Equal(t, steps, listKeptSteps(labels.FromStrings("__name__", "r", "instance", "b"), ImportComparison{}, steps...))
 	require.Equal(t, steps, listKeptSteps(labels.FromStrings("__name__", "load", "instance", "a"), ImportComparison{}, steps...))
+}
+
+func TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{alert: High, expr: load > 1}]}]`))
+	node.RunLoads(0, 1, 1, 2, 2, 2, 1, 1, 1, 1)
+	var samples []ingest.Sample
+	for step := range int64(7) {
+		samples = append(samples, ingest.Sample{Labels: labels.FromStrings("__name__", "ALERTS", "alertname", "High", "alertstate", "firing", "instance", "a"), Timestamp: startTime + step*pane + 7000})
+	}
+	expected := []ingest.Sample{samples[0], samples[1], samples[5], samples[6]}
+	kept, hasRuleOutput, err := node.OmitRecordedSamples(t.Context(), samples, ImportComparison{})
+	require.NoError(t, err)
+	require.Equal(t, []any{expected, true}, []any{kept, hasRuleOutput})
 }
