@@ -44,6 +44,8 @@ type sampleRun struct {
 	options restoreOptions
 	// hasBegun and isAdopted are set by beginRestore.
 	hasBegun, isAdopted bool
+	// isRerun reports that an earlier run of the unfinished restore has saved samples.
+	isRerun bool
 	// stateFiles is the result of selectStateFiles.
 	stateFiles []File
 	// sourceReplicaLabels and omission are those of repository.Manifest and repository.Tenant.
@@ -77,7 +79,7 @@ func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory strin
 	// No run sends before all are checked, and none moves the watermark before all have sent.
 	var manifests []pageSet
 	for _, run := range runs {
-		run.workDirectory = workDirectory
+		run.workDirectory, run.isRerun = workDirectory, claim.HasWritten
 		if err := run.checkSamples(ctx); err != nil {
 			return "", err
 		}
@@ -142,7 +144,7 @@ func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err err
 		if run.refusal != nil {
 			omissions = append(omissions, fmt.Errorf("tenant %q: the cluster refused some samples and saved the others; for example: %w", run.getTenantName(), run.refusal))
 		}
-		if run.omission != "" && !run.isAdopted {
+		if run.omission != "" && !run.computesPoints() {
 			omissions = append(omissions, ErrRulesOmitted.Errorf("tenant %q: the backup lacks recorded points, which only a restore into an empty cluster computes again: %s", run.getTenantName(), run.omission))
 		}
 		if err := run.checkGroups(ctx); errors.Is(err, ErrRulesOmitted) {
@@ -210,6 +212,12 @@ func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restored
 	}
 	r.hasBegun = err == nil
 	return err
+}
+
+// computesPoints reports whether the cluster computes the backup's unstored points. After an earlier run has ended
+// its lease, it can have stored them, with the changes of late samples and of the restored deletions.
+func (r *sampleRun) computesPoints() bool {
+	return r.isAdopted || r.isRerun && r.plan.AdoptedWatermark != 0 && r.plan.AdoptedWatermark == r.request.HistoryEnd
 }
 
 // keepsDeletionsPending reports whether this run, or one that it continues, has been adopted.
@@ -303,8 +311,12 @@ func (r *sampleRun) sendPendingDeletion(ctx context.Context, index int) error {
 // sendSeries restores the samples that no pending deletion selects, and their sender state.
 func (r *sampleRun) sendSeries(ctx context.Context) error {
 	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
-	if r.isAdopted {
-		files, omitted = slices.DeleteFunc(slices.Clone(files), File.isRecorded), nil
+	if r.computesPoints() {
+		files = slices.DeleteFunc(slices.Clone(files), File.isRecorded)
+	}
+	// The installed partitions have those points until their deletion ends, and must not get them again afterwards.
+	if r.isAdopted && len(r.installed) < r.epoch.PartitionCount {
+		omitted = nil
 	}
 	overlapStart, err := r.findOverlapStart(ctx)
 	if err != nil {

@@ -151,3 +151,44 @@ func TestAbandonedRestoreLeavesNoDeletionPending(t *testing.T) {
 	s.finishDeletions(target, s.end)
 	require.Contains(t, s.queryTenant(target, "blue", `load{n="live"}`, s.end), `"1"`)
 }
+
+// The command is killed after its last write. The cluster then finishes the deletion, and stores the later points without its share.
+func TestRerunAfterTheLastWriteOfARestoreKeepsThePointsThatTheClusterHasComputed(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), []string{writeTotalRule(t)}
+	source := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules})
+	s.writeHistory(source, "anonymous", 4, 5)
+	s.readAnswers(source, "anonymous")
+	s.commitDeletion(source, "anonymous", `{instance="h1"}`)
+	s.end += 3 * minute
+	harness.AdvanceWatermark(t, source, s.end)
+	s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	s.finishDeletions(source, s.end)
+	expected := s.readAnswers(source, "anonymous")
+	for _, partitionCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(partitionCount, " partitions"), func(t *testing.T) {
+			t.Parallel()
+			s := s.forSubtest(t)
+			target := s.startCluster(1, map[string]any{"partitions": partitionCount, "rules": rules})
+			require.True(t, s.runKilled(target, false, func(name string, isDone bool) bool { return name == "finish" && isDone }, "restore", s3Target))
+			s.finishDeletions(target, s.end)
+			s.waitUntilStored(target, s.end)
+			s.requireCommand(target, "restore", s3Target)
+			require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+		})
+	}
+}
+
+// waitUntilStored moves the watermark until the recording rules of the default tenant have stored their points through a time.
+func (s *site) waitUntilStored(cluster *localcluster.Cluster, through int64) {
+	watermark := max(through+15*minute, s.end)
+	harness.WaitUntil(s.t, func() error {
+		watermark += minute / 4
+		harness.AdvanceWatermark(s.t, cluster, watermark)
+		if boundary := harness.Query(s.t, cluster.URLs()[0], "min(max_over_time(timestamp(panedb_rule_stored)[6h:15s]))", watermark)["{}"]; 1000*boundary < float64(through) {
+			return fmt.Errorf("the boundary is %.0f s, expected at least %d s", boundary, through/1000)
+		}
+		return nil
+	})
+}

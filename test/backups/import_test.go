@@ -21,13 +21,7 @@ func TestImportOfAServerWithTheSameRuleDoublesNoPoint(t *testing.T) {
 		s.writeText(cluster, "anonymous", formatScrapes("load", from, from+5*minute+1))
 		s.queryTenant(cluster, "anonymous", "load", from+5*minute)
 	}
-	harness.WaitUntil(t, func() error {
-		if boundary := harness.Query(t, cluster.URLs()[0], "max(max_over_time(timestamp(panedb_rule_stored)[1h:15s]))", s.end)["{}"]; 1000*boundary < float64(start+5*minute) {
-			harness.AdvanceWatermark(t, cluster, s.end+minute)
-			return fmt.Errorf("the boundary is %.0f s, expected at least %d s", boundary, (start+5*minute)/1000)
-		}
-		return nil
-	})
+	s.waitUntilStored(cluster, start+5*minute)
 	var text strings.Builder
 	for timestamp := start - 30*minute + 7000; timestamp < s.end; timestamp += minute / 4 {
 		fmt.Fprintf(&text, "total 1 %d\n", timestamp/1000)

@@ -36,6 +36,8 @@ type ImportPlan struct {
 	Refused []SampleRange `json:"refused"`
 	// Adoption lets another run of an adopted restore continue with its pending deletions.
 	Adoption Adoption `json:"adoption,omitzero"`
+	// AdoptedWatermark, unless it is 0, is that of the backup whose unstored points the rules compute themselves.
+	AdoptedWatermark int64 `json:"adoptedWatermark,omitempty"`
 	// HasUnconfirmedDeletions reports a deletion with an UnconfirmedBy.
 	HasUnconfirmedDeletions bool `json:"hasUnconfirmedDeletions,omitempty"`
 	// UnfinishedIDs holds the Restore.ID of each restore that has begun and not finished.
@@ -46,6 +48,7 @@ type ImportPlan struct {
 func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	deletions, published, err := s.deletions.syncValue(ctx)
 	plan = ImportPlan{SkipsHistory: published.Watermark == 0, Adoption: deletions.getAdoption(s.Config.Tenant), UnfinishedIDs: slices.Sorted(maps.Keys(*s.restores.getValue()))}
+	plan.AdoptedWatermark = s.start.getValue().GetAdoptedWatermark()
 	plan.HasUnconfirmedDeletions = slices.ContainsFunc(deletions.listPending(s.Config.Tenant), func(pending Deletion) bool { return pending.UnconfirmedBy != 0 })
 	if err != nil || plan.SkipsHistory {
 		return plan, err
