@@ -17,10 +17,14 @@ type faultWindow struct {
 	outageStart     int64 // see Fault.OutageStart
 }
 
-// recordFault ignores a cluster that has no watermark yet.
+// recordFault ignores a cluster that has no watermark yet, unless that of a presumed backup stands for it.
 func (m *Machine) recordFault(now int64) {
 	if !m.faults.isOpen {
-		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now, fleetBlockedAt: neverHeard, refusedAt: neverHeard}
+		watermark := m.state.Watermark
+		if watermark == 0 && m.restore.IsPresumed && !m.restore.hasEnded {
+			watermark = m.restore.Watermark
+		}
+		m.faults = faultWindow{isOpen: watermark != 0, watermark: watermark, firstAt: now, fleetBlockedAt: neverHeard, refusedAt: neverHeard}
 	}
 	m.faults.lastAt = now
 	if m.faults.isOpen {

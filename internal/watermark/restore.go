@@ -46,9 +46,9 @@ func (m *Machine) trackRestore(observation *Observation) int64 {
 	if !hold.hasSender {
 		hold.hasSender, hold.servingSince = (m.state.Watermark != 0 || hold.IsPresumed) && observation.Progress.Producers > 0, now
 	}
-	// The outage ends with the first write of a sender, or a current watermark. It is recorded once there is a watermark.
-	if hold.isOutage || m.state.Watermark == 0 || !hold.hasSender && !m.isCurrent(observation.Clock) {
-		hold.isOutage = m.state.Watermark == 0
+	// The outage ends with the first write of a sender, or a current watermark. That of a restore is recorded once there is a watermark.
+	if awaitsWatermark := m.state.Watermark == 0 && !hold.IsPresumed; hold.isOutage || awaitsWatermark || !hold.hasSender && !m.isCurrent(observation.Clock) {
+		hold.isOutage = awaitsWatermark
 		m.recordFault(now)
 		m.faults.fleetBlockedAt, m.faults.outageStart = now, hold.Watermark
 	}

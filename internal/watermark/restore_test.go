@@ -123,3 +123,39 @@ func TestImportGivesAWatermarkBesideAnUnrestoredBackup(t *testing.T) {
 	f.run(minute)
 	require.Equal(t, f.historyEnd, f.getWatermark())
 }
+
+// The fleet is current, and the node of one sender refuses the middle of its backlog.
+func TestFaultExtendsTheWaitForTheSendersOfAnUnrestoredBackup(t *testing.T) {
+	t.Parallel()
+	for _, start := range []int64{10 * second, 70 * second, 95 * second} {
+		for _, length := range []int64{40 * second, 3 * minute} {
+			f := newSuccessorFleet(70 * minute)
+			f.addSenders(20, sender{interval: 15 * second, next: f.clock, speed: 50})
+			slow := f.addQueueSender(queueSender{id: 100, interval: 15 * second, rate: 15, backoff: second})
+			slow.next -= 45 * minute
+			f.run(start)
+			f.isOverloaded[slow.id%4] = true
+			f.run(length)
+			f.isOverloaded[slow.id%4] = false
+			f.run(15 * minute)
+			require.Empty(t, f.refusedIDs, "%d ms from %d ms on", length, start)
+			require.LessOrEqual(t, f.getAge(), 30*second)
+		}
+	}
+}
+
+// The outage exempts their backlog from the rates of tenants.
+func TestTimeSinceAnUnrestoredBackupIsAnOutageUntilTheFirstWrite(t *testing.T) {
+	t.Parallel()
+	f := newSuccessorFleet(hour)
+	f.run(5 * minute)
+	f.addSenders(3, sender{interval: 15 * second, next: f.clock, speed: 50})
+	f.run(30 * second)
+	fault, isOpen := f.machine.GetFault(f.getNow())
+	require.Equal(t, []any{true, f.restore.Watermark, f.restore.Watermark}, []any{isOpen, fault.Watermark, fault.OutageStart})
+	require.InDelta(t, 30*second, fault.Age, float64(15*second))
+	f.run(100 * second)
+	_, isOpen = f.machine.GetFault(f.getNow())
+	require.False(t, isOpen)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
