@@ -210,6 +210,14 @@ func readSeries(querier storage.Querier, describe func(error) error, visit func(
 	return nil
 }
 
+// clearChunkHint changes and returns native. Any hint but that of a gauge describes the position in a chunk, which the cluster does not keep.
+func clearChunkHint(native *histogram.FloatHistogram) *histogram.FloatHistogram {
+	if native.CounterResetHint != histogram.GaugeType {
+		native.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return native
+}
+
 func appendSample(series *backup.Series, iterator chunkenc.Iterator, kind chunkenc.ValueType) {
 	var value float64
 	var native *histogram.FloatHistogram
@@ -217,10 +225,7 @@ func appendSample(series *backup.Series, iterator chunkenc.Iterator, kind chunke
 		_, value = iterator.At()
 	} else {
 		_, native = iterator.AtFloatHistogram(new(histogram.FloatHistogram))
-		// Other hints describe the position in a chunk, which the cluster does not keep.
-		if native.CounterResetHint != histogram.GaugeType {
-			native.CounterResetHint = histogram.UnknownCounterReset
-		}
+		clearChunkHint(native)
 		if series.Histograms == nil {
 			series.Histograms = make([]*histogram.FloatHistogram, len(series.Timestamps))
 		}

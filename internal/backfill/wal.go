@@ -79,10 +79,21 @@ func readWAL(directory string, blocks []block, visit func(backup.Series) error) 
 		return describe(err)
 	}
 	defer querier.Close()
+	// The log is read again before the upload, during which a running Prometheus can truncate it.
+	var laterSeries []backup.Series
+	if hasOutOfOrderLog(directory) {
+		if laterSeries, err = readLaterWrites(filepath.Join(directory, walDirectoryName)); err != nil {
+			return describe(err)
+		}
+	}
 	if err := checkBlocks(); err != nil {
 		return err
 	}
-	return readSeries(querier, describe, visit)
+	err = readSeries(querier, describe, visit)
+	for index := 0; err == nil && index < len(laterSeries); index++ {
+		err = visit(laterSeries[index])
+	}
+	return err
 }
 
 // hasNewSources reports whether current has samples from the log that earlier lacks. A merge of blocks keeps their sources.

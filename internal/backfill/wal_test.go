@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/backup"
@@ -81,4 +83,42 @@ func TestBlockOfStaleSeriesHidesNoSampleOfTheLog(t *testing.T) {
 	}
 	require.Len(t, samples, 6)
 	require.ErrorContains(t, readWAL(directory, nil, visit), "have changed", "the block was written after the listing")
+}
+
+func TestLogKeepsTheOutOfOrderSamplesThatFollowTheirDeletion(t *testing.T) {
+	directory, options := t.TempDir(), tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow = 1000
+	openDatabase := func() *tsdb.DB {
+		database, err := tsdb.Open(directory, nil, nil, options, nil)
+		require.NoError(t, err)
+		return database
+	}
+	database := openDatabase()
+	appendSamples := func(sampleValue int64, timestamps ...int64) {
+		for _, timestamp := range timestamps {
+			appender := database.Appender(t.Context())
+			_, floatErr := appender.Append(0, labels.FromStrings("__name__", "load"), timestamp, float64(sampleValue))
+			_, histogramErr := appender.AppendHistogram(0, labels.FromStrings("__name__", "latency"), timestamp, tsdbutil.GenerateTestHistogram(sampleValue), nil)
+			require.NoError(t, errors.Join(floatErr, histogramErr, appender.Commit()))
+		}
+	}
+	appendSamples(1, 100, 300, 150)
+	require.NoError(t, database.Delete(t.Context(), 0, 250, allSeries))
+	require.NoError(t, database.Close())
+	database = openDatabase()
+	appendSamples(2, 200, 100, 220, 280)
+	require.NoError(t, database.Delete(t.Context(), 210, 230, allSeries))
+	require.NoError(t, database.Close())
+
+	samples := map[string]map[int64]float64{"load": {}, "latency": {}}
+	require.NoError(t, readWAL(directory, nil, func(series backup.Series) error {
+		for index, timestamp := range series.Timestamps {
+			if samples[series.Labels.Get("__name__")][timestamp] = series.Values[index]; series.Histograms != nil {
+				samples["latency"][timestamp] = series.Histograms[index].ZeroCount - 2
+			}
+		}
+		return nil
+	}))
+	expected := map[int64]float64{100: 2, 200: 2, 280: 2, 300: 1}
+	require.Equal(t, map[string]map[int64]float64{"load": expected, "latency": expected}, samples)
 }

@@ -14,4 +14,8 @@
 
 With an out-of-order log, the first fix replayed samples that only the blocks' tombstones covered (a model's independent test, interfaces/09). The newest block is now linked too, so the library skips those (`TestLogWithOutOfOrderSamplesRevivesNoDeletedOnes`).
 
-A model's independent test saw an import differ from the queries of a running Prometheus 2.42 with out-of-order samples. The extra samples came from two query ranges with different starts. The missing ones were out-of-order samples in a range that had been deleted from the head. That release still returns them, while the library applies the head's tombstones to them, even to one written after the deletion. Nothing was changed: the two logs have no common order, and ignoring the tombstones would import deleted samples.
+A model's independent test saw an import differ from the queries of a running Prometheus 2.42 with out-of-order samples. The extra samples came from two query ranges with different starts. The missing ones were out-of-order samples in a range that had been deleted from the head. That release still returns them, while the library applies the head's tombstones to them, even to one written after the deletion.
+
+**Wrong guess.** At first nothing was changed, since the two logs seemed to have no common order. A test that was to prove that, by comparing the bytes of both orders, failed: the write-ahead log has a copy of every out-of-order sample, which its replay ignores.
+
+**Fix.** If there is an out-of-order log, the import also scans the write-ahead log, and adds each sample that follows the last tombstone that covers it (`TestLogKeepsTheOutOfOrderSamplesThatFollowTheirDeletion`). That costs one more read of the log, or two if it finds any. A checkpoint of Prometheus drops the samples before its head, so one of those stays omitted if its tombstone reaches into the head.
