@@ -39,6 +39,8 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 			continue
 		} else if published.Watermark != 0 || len(claims)+len(current) > 0 || cluster.Map().ClusterVersion < topology.ClusterVersion6 {
 			break
+		} else if s.config.Rules.SkipLostAlertSteps(ctx) != nil {
+			continue
 		} else if isReplaced, err := cluster.ReplaceDocument(ctx, metadata.RestoreKey, nil, encoded); err == nil && isReplaced {
 			s.config.Logger.Info("The new cluster awaits the senders of the newest backup in its --backup-target", "backup_watermark", formatTime(senders.Watermark))
 			break

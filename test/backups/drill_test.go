@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -79,7 +78,7 @@ func startPrometheus(t *testing.T, writeURL string) string {
 // readScrapes returns the samples of the job in (after, through], as text by their series.
 func readScrapes(t *testing.T, serverURL string, after, through int64, form url.Values) map[string]string {
 	var data struct{ Result model.Matrix }
-	form.Set("query", fmt.Sprintf(`{job="shop"}[%dms]`, through-after+minute))
+	form.Set("query", fmt.Sprintf(`{job="shop",instance!=""}[%dms]`, through-after+minute))
 	form.Set("time", harness.FormatTime(through))
 	harness.GetData(t, serverURL, "/api/v1/query", form, &data)
 	scrapes := map[string]string{}
@@ -101,20 +100,23 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	}
 	s, balancer := startSeaweedFS(t), startLoadBalancer(t)
 	var falsePage atomic.Pointer[string]
+	var isLost atomic.Bool // The first cluster can be ready long before its Prometheus.
 	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "ShopAbsent") { // A truncated notification is sent again.
+		if body, _ := io.ReadAll(r.Body); isLost.Load() && strings.Contains(string(body), "ShopAbsent") { // A truncated notification is sent again.
 			falsePage.Store(new(string(body)))
 		}
 	}))
 	t.Cleanup(alertmanager.Close)
 	options := map[string]any{
 		"partitions": 6, "backup-target": s3Target, "alertmanager-url": []string{alertmanager.URL},
-		"rules": []string{harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [{record: total, expr: sum(requests_total)}, {alert: ShopAbsent, expr: 'absent(up{job="shop"})', for: 1m}]}]`)},
+		"rules": []string{harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [{record: total, expr: sum(requests_total)}, {alert: ShopAbsent, expr: 'absent(up{job="shop"})'}]}]`)},
 	}
 	lost := s.startCluster(3, options)
 	balancer.setCluster(lost)
 	prometheusURL := startPrometheus(t, balancer.url)
-	s.waitForText(func() string { return s.getData(lost.URLs()[0], "anonymous", "/api/v1/query", url.Values{"query": {"up"}}) }, "shop")
+	s.waitForText(func() string {
+		return s.getData(lost.URLs()[0], "anonymous", "/api/v1/query", url.Values{"query": {"up"}})
+	}, "shop")
 	start := time.Now().UnixMilli() // Prometheus does not send the scrapes that precede the start of its queue.
 	s.queryTenant(lost, "anonymous", "up", start+minute/2)
 	balancer.setCluster(&localcluster.Cluster{})
@@ -125,14 +127,9 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	}
 	time.Sleep(time.Until(time.UnixMilli(lostAt + topology.MaxLateness + minute)))
 
+	isLost.Store(true)
 	replacement := s.startCluster(3, options)
-	s.waitForText(func() (logs string) {
-		for _, node := range replacement.Nodes {
-			log, _ := os.ReadFile(node.LogPath()) // The next call reads it again.
-			logs += string(log)
-		}
-		return logs
-	}, "awaits the senders")
+	s.waitUntilSendersAreAwaited(replacement)
 	s.writeText(replacement, "anonymous", "heartbeat{job=\"cron\"} 1\n")
 	ctx, stopSender := context.WithCancel(t.Context())
 	var sender sync.WaitGroup
@@ -163,6 +160,8 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	firstStep, lastStep := start/(minute/4)+1, end/(minute/4)
 	stepCount := harness.Query(t, replacement.URLs()[0], fmt.Sprintf("count_over_time(total[%dms])", (lastStep-firstStep+1)*minute/4), lastStep*minute/4)["{}"]
 	require.EqualValues(t, lastStep-firstStep+1, stepCount, "the recording rule has a gap")
-	s.waitForText(func() string { return s.getData(replacement.URLs()[0], "anonymous", "/api/v1/rules", url.Values{"type": {"alert"}}) }, `"ShopAbsent"[^\]]*\][^}]*"health":"ok"`)
+	s.waitForText(func() string {
+		return s.getData(replacement.URLs()[0], "anonymous", "/api/v1/rules", url.Values{"type": {"alert"}})
+	}, `"ShopAbsent"[^\]]*\][^}]*"health":"ok"`)
 	require.Nil(t, falsePage.Load())
 }

@@ -3,6 +3,7 @@ package backups
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,8 +12,41 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
+
+// waitUntilSendersAreAwaited waits until a new cluster has read the newest backup in its target.
+func (s *site) waitUntilSendersAreAwaited(cluster *localcluster.Cluster) {
+	s.waitForText(func() (logs string) {
+		for _, node := range cluster.Nodes {
+			log, _ := os.ReadFile(node.LogPath()) // The next call reads it again.
+			logs += string(log)
+		}
+		return logs
+	}, "awaits the senders")
+}
+
+// The backlog starts just after a step, at which only the backup has the series.
+func TestReplacementClusterEvaluatesNoAlertBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	s, directory, now := newSite(t), t.TempDir(), time.Now().UnixMilli()/minute*minute
+	rules := []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Absent, expr: absent(up)}, {alert: Always, expr: vector(1)}]}]")}
+	source, end := s.startCluster(1, map[string]any{"partitions": 2}), now-12*minute
+	s.writeText(source, "anonymous", formatScrapes("up", end-5*minute+1000, end))
+	s.queryTenant(source, "anonymous", "up", end-minute)
+	s.requireCommand(source, "backup", directory)
+	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory, "rules": rules})
+	s.waitUntilSendersAreAwaited(target)
+	s.writeText(target, "anonymous", formatScrapes("up", end+1000, end+minute))
+	s.queryTenant(target, "anonymous", "up", end)
+	s.writeText(target, "anonymous", formatScrapes("up", end+minute+1000, now+5*minute))
+	harness.AdvanceWatermark(t, target, now)
+	s.waitForText(func() string {
+		return s.getData(target.URLs()[0], "anonymous", "/api/v1/query", url.Values{"query": {`ALERTS{alertname="Always"}`}})
+	}, "firing")
+	require.Empty(t, harness.Query(t, target.URLs()[0], "count_over_time(ALERTS[1h])", now-minute))
+}
 
 // The new cluster has the old --backup-target, and its senders return before the restore starts.
 func TestNewClusterAwaitsTheSendersOfTheBackupInItsTarget(t *testing.T) {
@@ -25,10 +59,7 @@ func TestNewClusterAwaitsTheSendersOfTheBackupInItsTarget(t *testing.T) {
 	id := s.listBackups(source, directory)[0]
 
 	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory})
-	s.waitForText(func() string {
-		log, _ := os.ReadFile(target.Nodes[0].LogPath()) // The next call reads it again.
-		return string(log)
-	}, "awaits the senders")
+	s.waitUntilSendersAreAwaited(target)
 	s.writeText(target, "green", "jobs 1\n")
 	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"`)
 	s.writeText(target, "blue", formatScrapes(`up{instance="a"}`, end, now+1))

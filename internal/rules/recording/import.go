@@ -110,6 +110,17 @@ func (s *Service) SkipOtherHistory(ctx context.Context) error {
 	})
 }
 
+// SkipLostAlertSteps starts the alert rules now, in a cluster without a watermark that may replace a lost one.
+// The earlier steps would read the backlog of its senders without the samples that precede it.
+func (s *Service) SkipLostAlertSteps(ctx context.Context) error {
+	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
+		if published.Watermark == 0 && start.MinAlertTime == 0 {
+			start.MinAlertTime = s.getNow()
+		}
+		return nil
+	})
+}
+
 // updateStart does nothing in a cluster that did not begin with an import or a restore.
 func (s *Service) updateStart(ctx context.Context, change func(topology.Published, *ruleset.StartDocument) error) error {
 	s.startMutex.Lock()

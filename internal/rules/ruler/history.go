@@ -80,6 +80,17 @@ func (r *Ruler) skipOtherHistory(ctx context.Context) error {
 	return nil
 }
 
+// SkipLostAlertSteps is that of recording.Service, for all tenants that have rules.
+func (r *Ruler) SkipLostAlertSteps(ctx context.Context) error {
+	err := r.anonymous.SkipLostAlertSteps(ctx)
+	for _, m := range r.listRunning() {
+		if err == nil {
+			err = m.SkipLostAlertSteps(ctx)
+		}
+	}
+	return err
+}
+
 // BeginRestore is recording.Service.BeginRestore. The tenant first gets the groups of the backup that it lacks.
 func (r *Ruler) BeginRestore(ctx context.Context, restore recording.Restore) (isAdopted bool, err error) {
 	if err = r.config.Tenants.RegisterTenant(ctx, getTenant(ctx)); err == nil && len(restore.Source.Namespaces) > 0 {

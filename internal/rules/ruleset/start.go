@@ -19,6 +19,9 @@ type StartDocument struct {
 	// RestoredThrough is the newest restored timestamp. Any sample after it and RecordingSince, and through AlertSince, is a sender's.
 	RestoredThrough int64 `json:"restoredThrough,omitempty"`
 
+	// MinAlertTime is AlertSince for a cluster that has yet to restore the backup in its target. It says nothing of imports.
+	MinAlertTime int64 `json:"minAlertTime,omitempty"`
+
 	// The fields below need topology.ClusterVersion3.
 
 	// Names holds the recorded names of the restored backup.
@@ -63,7 +66,7 @@ func (d *Document) applyStart(encoded []byte) error {
 		offset := definition.QueryOffset.Milliseconds()
 		switch restored, isRestored := d.Start.Names[definition.Name]; {
 		case !definition.IsRecording:
-			definition.Since = max(definition.Since, d.Start.AlertSince-offset)
+			definition.Since = max(definition.Since, max(d.Start.AlertSince, d.Start.MinAlertTime)-offset)
 		case !isRestored:
 			definition.Since = max(definition.Since, d.Start.RecordingSince-max(0, offset))
 		case !d.Start.IsAdopted:
