@@ -6,4 +6,4 @@
 - **Fix:** the test writes 500 series instead of 1,000, in one request. Its limit stays a tenth. In 24 runs, six at a time, every partition then had one block, and all passed.
 - **Rejected:** one request alone, which was the first fix: the test then failed in 3 of 12 runs. A listing of the files showed blocks of 339 and 179 KB in the largest partition.
 - **Test:** `TestBackupsInS3RestoreByFilesAndBySamples`, `TestBackupsInSeaweedFS`.
-- **Cost:** none.
+- **Cost:** that test no longer has several blocks. `TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll` has, and compares the uploaded bytes with the new files, whichever have merged.

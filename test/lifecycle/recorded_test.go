@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"os/exec"
+	"strconv"
 	"testing"
 	"time"
 
@@ -63,10 +64,23 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	require.Contains(t, deleteHost(2, "b").Body, "the deletion is committed")
 	requireSums(copyCluster(harness.Executable, harness.Executable), 1)
 	requireSums(copyCluster(previous, previous), 11)
-	// After the restarts, the watermark would wait for the senders.
-	_, err = harness.Send(http.MethodPost, cluster.URLs()[0]+"/api/v1/admin/watermark?time="+harness.FormatTime(end+1800_000), "", "Authorization", "Bearer "+cluster.AdminToken)
-	require.NoError(t, err)
+	requireSums(copyCluster(previous, harness.Executable), 11)
+	// Only writes move the watermark. After the restarts, it first waits for the senders.
+	newestTime := end
+	writeSample := func() {
+		newestTime = min(newestTime+30_000, end+10*3600_000)
+		harness.Import(t, cluster.URLs()[0], fmt.Sprintf("other 1 %d\n", newestTime))
+	}
 	harness.WaitUntil(t, func() error {
+		writeSample()
+		header := harness.SendUntilAvailable(t, http.MethodGet, cluster.URLs()[0]+"/api/v1/query?query=1&time=1", "").Header.Get("X-Panedb-Watermark")
+		if watermark, _ := strconv.ParseInt(header, 10, 64); watermark < end+1800_000 {
+			return fmt.Errorf("the watermark is %q, expected at least %d", header, end+1800_000)
+		}
+		return nil
+	})
+	harness.WaitUntil(t, func() error {
+		writeSample()
 		if reply := deleteHost(0, "b"); reply.Status != http.StatusNoContent {
 			return errors.New(reply.Body)
 		}
