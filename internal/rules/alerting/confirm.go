@@ -106,12 +106,14 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 	sharedCount := len(waits)
 	effects := state.timeline.Confirm(max(settledTime, state.skippedThrough), func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]
-		waits = state.appendInputWaits(waits, row)
+		if waits = state.appendInputWaits(waits, row); !state.readable.mayReadHeldAlert(row.Source.Value()) {
+			waits = slices.DeleteFunc(waits, func(wait timeline.Wait) bool { return wait.Kind == timeline.WaitIfAlertIsHeld })
+		}
 		waits = state.readable.awaited.AppendWaits(waits, row.Source.Value())
 		return waits
 	}, verification)
 	state.verification.observeDeferrals(effects.Deferrals, r.published.Epoch, r.GetClock())
-	confirmed.changing = effects.Deferrals.Changing
+	confirmed.changing, confirmed.held = effects.Deferrals.Changing, effects.HeldActive
 	state.addChanges(effects.Changes)
 	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
 	confirmed.outputSequence = state.nextOutputSequence

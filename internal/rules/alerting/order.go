@@ -63,7 +63,13 @@ func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) 
 }
 
 func (e *evaluator) waitsForPrerequisites(state *alertRule) bool {
-	return len(state.readable.awaited) > 0 || state.verification.deferredCount > 0 || e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
+	return len(state.readable.awaited) > 0 || state.verification.deferredCount > 0 || state.mayWaitForHeldAlerts() ||
+		e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
+}
+
+// mayWaitForHeldAlerts reports that an answer of the rule's prerequisites could end a timeline.WaitIfAlertIsHeld.
+func (r *alertRule) mayWaitForHeldAlerts() bool {
+	return r.held.count > 0 && (len(r.readable.held) > 0 || r.readable.times == nil && len(r.listPrerequisites()) > 0)
 }
 
 // updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the prerequisites
@@ -98,9 +104,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	}
 	var calls sync.WaitGroup
 	for state, asked := range readable {
-		if keys := e.conditions.FindAlertKeys(state.rule); !keys.IsEmpty() {
-			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, keys, times) })
-		}
+		calls.Go(func() { *asked = e.askPrerequisites(ctx, state, times) })
 	}
 	for state, asked := range verified {
 		calls.Go(func() { *asked = e.askDependencies(ctx, state, times) })
@@ -113,7 +117,8 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 		return !current.isAdvancedBy(*asked)
 	})
 	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
-		return verified[state] == nil && !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
+		hasReleasedAlerts := state.mayWaitForHeldAlerts() && (state.readable.times == nil || state.readable.held.IsAdvancedBy(asked.held))
+		return verified[state] == nil && !hasReleasedAlerts && !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
 			limit, _ := asked.getTimes(times).GetLimit(definition)
 			return limit
 		})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/alertstore"
@@ -20,8 +21,8 @@ import (
 )
 
 // The markers of a rule stop at its first awaited alert, so one lagging host would delay every alert of its readers.
-// A reader whose rows depend only on alerts with some equal labels therefore asks the rule's node which alerts are
-// awaited. It then runs all written steps, and holds only its matching alerts. Without an answer, the markers decide.
+// A reader therefore asks the rule's node which of the alerts that it selects are awaited. It then runs
+// all written steps, and holds only its matching alerts. Without an answer, the markers decide.
 //
 // A rule that reads its own alerts asks itself. A held alert of it then advances by one step for each answer.
 
@@ -40,6 +41,8 @@ type writtenStepsRequest struct {
 	MinEpoch   uint64                         `json:",omitempty"`
 	// EarlierSteps restricts IsEarlier of a rule ID to some steps. It needs topology.ClusterVersion6.
 	EarlierSteps map[string][]ruleset.TimeRange `json:",omitempty"`
+	// Selectors, if set, lets the reply omit the alerts that pass none of them, and asks for Held. It needs topology.ClusterVersion7.
+	Selectors []string `json:",omitempty"`
 }
 
 // isEarlierAt reports whether the reader's step at stepTime reads the same step of a rule.
@@ -57,6 +60,9 @@ type writtenStepsReply struct {
 	Awaited waiting.AwaitedSet
 	// Epochs holds, by rule ID, the epoch whose samples those steps reflect.
 	Epochs map[string]uint64 `json:",omitempty"`
+	// Held, if HasHeld, is the active alerts that lack the samples of some of those steps, for any kind of wait.
+	Held    waiting.AwaitedSet `json:",omitempty"`
+	HasHeld bool               `json:",omitempty"`
 }
 
 // confirmedSteps is what a writtenStepsReply follows from, once the rule's outputs before outputSequence are written.
@@ -64,7 +70,7 @@ type confirmedSteps struct {
 	outputSequence uint64
 	through        int64
 	epoch          uint64
-	changing       []timeline.ChangingAlert[*alertstore.Identity]
+	changing, held []timeline.ChangingAlert[*alertstore.Identity]
 	inputs         []waiting.Inputs
 	awaited        waiting.AwaitedSet
 }
@@ -73,6 +79,13 @@ type confirmedSteps struct {
 type readableSteps struct {
 	times   ruleeval.SavedTimes
 	awaited waiting.AwaitedSet
+	// held has all alerts of a rule whose node has not listed them.
+	held waiting.AwaitedSet
+}
+
+// mayReadHeldAlert is false if a silent series of ALERTS that a row reads can only be a sender's.
+func (r readableSteps) mayReadHeldAlert(row labels.Labels) bool {
+	return r.times == nil || r.held.FindFirstTime(row) != math.MaxInt64
 }
 
 // trimConfirmedSteps drops those before the last that is written. It requires the mutex.
@@ -92,16 +105,17 @@ func (s *Service) HandleWrittenSteps(_ context.Context, encoded []byte) ([]byte,
 }
 
 func (s *Service) describeWrittenSteps(request writtenStepsRequest) writtenStepsReply {
-	reply := writtenStepsReply{Through: map[string]int64{}, Epochs: map[string]uint64{}}
+	reply := writtenStepsReply{Through: map[string]int64{}, Epochs: map[string]uint64{}, HasHeld: request.Selectors != nil && request.KeysByRule == nil}
+	matcherSets, _ := compiler.Parser().ParseMetricSelectors(request.Selectors) // ruleset.FormatSelector has printed them.
 	for id := range request.IsEarlier {
 		if state := (*s.alertRules.Load())[id]; state != nil {
-			state.addWrittenSteps(&reply, request)
+			state.addWrittenSteps(&reply, request, matcherSets)
 		}
 	}
 	return reply
 }
 
-func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenStepsRequest) {
+func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenStepsRequest, matcherSets [][]*labels.Matcher) {
 	var written confirmedSteps
 	r.mutex.Lock()
 	if r.trimConfirmedSteps(); len(r.confirmed) > 0 && r.confirmed[0].outputSequence <= r.writtenOutputSequence.Load() {
@@ -117,11 +131,14 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 	} else {
 		keys = request.Keys
 	}
+	isHeldUnknown := !r.isRestored() || written.through == 0 && r.hasUnsettledSteps()
 	r.mutex.Unlock()
-	awaited := &reply.Awaited
-	getReaderTime := func(time int64) int64 {
-		switch stepTime, version := ruleeval.FindNextStep(rule, max(time-1, rule.Since)); {
-		case version == nil || stepTime > written.through:
+	unwrittenNames := compiler.LabelNames{Names: slices.AppendSeq([]string{model.AlertNameLabel, ruleset.AlertStateLabel}, maps.Keys(rule.Labels))}
+	keys = keys.Intersect(unwrittenNames)
+	isSelected := newAlertFilter(rule, unwrittenNames, matcherSets)
+	getReaderTime := func(groupKeys compiler.LabelNames, group waiting.AwaitedGroup) int64 {
+		switch stepTime, version := ruleeval.FindNextStep(rule, max(group.FirstTime-1, rule.Since)); {
+		case version == nil || stepTime > written.through || !isSelected(groupKeys, group.Labels):
 			return math.MaxInt64
 		case request.isEarlierAt(rule.RuleID, stepTime):
 			return stepTime
@@ -129,34 +146,64 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 			return stepTime + 1
 		}
 	}
-	keys = keys.Intersect(compiler.LabelNames{Names: slices.AppendSeq([]string{model.AlertNameLabel, ruleset.AlertStateLabel}, maps.Keys(rule.Labels))})
-	awaited.AddSet(written.awaited, keys, getReaderTime)
-	for _, inputs := range written.inputs {
-		awaited.AddSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
+	addAlert := func(set *waiting.AwaitedSet, row labels.Labels, from int64) {
+		if time := getReaderTime(unwrittenNames, waiting.AwaitedGroup{Labels: row, FirstTime: from}); time != math.MaxInt64 {
+			set.AddGroup(keys, waiting.AwaitedGroup{Labels: row, FirstTime: time})
+		}
 	}
-	var unwritten waiting.AwaitedSet
+	reply.Awaited.AddMappedSet(written.awaited, keys, getReaderTime)
+	for _, inputs := range written.inputs {
+		reply.Awaited.AddMappedSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
+	}
 	for _, output := range postponed {
 		for _, point := range output.Points {
-			unwritten.AddGroup(keys, waiting.AwaitedGroup{Labels: point.Source.Value(), FirstTime: point.Time})
+			addAlert(&reply.Awaited, point.Source.Value(), point.Time)
 		}
 	}
 	for i := 0; isVerification && i < len(written.changing); i++ {
-		unwritten.AddGroup(keys, waiting.AwaitedGroup{Labels: written.changing[i].Labels.Source.Value(), FirstTime: written.changing[i].From})
+		addAlert(&reply.Awaited, written.changing[i].Labels.Source.Value(), written.changing[i].From)
 	}
-	awaited.AddSet(unwritten, keys, getReaderTime)
+	for i := 0; reply.HasHeld && i < len(written.held); i++ {
+		addAlert(&reply.Held, written.held[i].Labels.Source.Value(), written.held[i].From)
+	}
+	if reply.HasHeld && isHeldUnknown && rule.Until == 0 {
+		reply.Held.AddAllAlerts(ruleset.MinTime)
+	}
 	reply.Through[rule.RuleID] = written.through
 }
 
+// newAlertFilter returns whether any of matcherSets, unless that is empty, can select an alert of rule whose row equals row in keys.
+func newAlertFilter(rule *ruleset.Rule, unwrittenNames compiler.LabelNames, matcherSets [][]*labels.Matcher) func(keys compiler.LabelNames, row labels.Labels) bool {
+	applicable := slices.DeleteFunc(slices.Clone(matcherSets), func(matchers []*labels.Matcher) bool { return !rule.CanHaveAlerts(matchers) })
+	return func(keys compiler.LabelNames, row labels.Labels) bool {
+		return len(applicable) == 0 || slices.ContainsFunc(applicable, func(matchers []*labels.Matcher) bool {
+			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+				return keys.Contains(m.Name) && unwrittenNames.Contains(m.Name) && !m.Matches(row.Get(m.Name))
+			})
+		})
+	}
+}
+
 // askPrerequisites uses markers for each prerequisite of a reader whose node gives no later answer.
-func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, keys compiler.LabelNames, markers ruleeval.SavedTimes) readableSteps {
-	readable := readableSteps{times: maps.Clone(markers)}
-	for _, reply := range e.askOwners(ctx, reader.listPrerequisites(), writtenStepsRequest{Keys: keys, EarlierSteps: reader.listEarlierSteps()}) {
+func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, markers ruleeval.SavedTimes) readableSteps {
+	readable, prerequisites, hasHeld := readableSteps{times: maps.Clone(markers)}, reader.listPrerequisites(), map[string]bool{}
+	request := writtenStepsRequest{Keys: e.conditions.FindAlertKeys(reader.rule), EarlierSteps: reader.listEarlierSteps(), Selectors: e.conditions.FormatAlertSelectors(reader.rule)}
+	for _, reply := range e.askOwners(ctx, prerequisites, request) {
 		for id, through := range reply.Through {
-			if markers[id] == nil || through > markers[id].CompleteThrough {
+			if request.Keys.IsEmpty() { // All rows would wait, so the steps do instead. The awaited step is at its time, or 1 ms before it.
+				through = min(through, reply.Awaited.GetFirstTime()-2)
+			}
+			if hasHeld[id] = reply.HasHeld; markers[id] == nil || through > markers[id].CompleteThrough {
 				readable.times[id] = &ruleeval.SavedState{CompleteThrough: through}
 			}
 		}
-		readable.awaited.AddSet(reply.Awaited, keys, func(time int64) int64 { return time })
+		if readable.held.AddSet(reply.Held, request.Keys); !request.Keys.IsEmpty() {
+			readable.awaited.AddSet(reply.Awaited, request.Keys)
+		}
+	}
+	// A removed rule holds no alert for silent inputs.
+	if slices.ContainsFunc(prerequisites, func(input ruleset.Prerequisite) bool { return input.Rule.Until == 0 && !hasHeld[input.Rule.RuleID] }) {
+		readable.held.AddAllAlerts(ruleset.MinTime)
 	}
 	return readable
 }
@@ -216,6 +263,9 @@ func (s *Service) askWrittenSteps(ctx context.Context, cluster *topology.Map, ow
 	}
 	if cluster.ClusterVersion < topology.ClusterVersion6 {
 		request.EarlierSteps = nil
+	}
+	if cluster.ClusterVersion < topology.ClusterVersion7 {
+		request.Selectors = nil
 	}
 	encoded, _ := json.Marshal(request) // Strings always marshal.
 	if encoded, err := s.transport.Call(ctx, cluster.Nodes[owner].PeerAddress, ruleeval.QualifyKey(s.Config.Tenant, WrittenStepsMethod), encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {

@@ -118,9 +118,10 @@ func isVerifiedWithoutReply(rule *ruleset.Rule, marker *ruleeval.SavedState, rou
 func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, markers ruleeval.SavedTimes) verifiedAlerts {
 	listed, round, epochs := e.listDependencies(reader), reader.verification.newestRound, map[string]uint64{}
 	verified := verifiedAlerts{epoch: round.Number}
-	for _, reply := range e.askOwners(ctx, listed.rules, writtenStepsRequest{KeysByRule: listed.keys, MinEpoch: round.Number}) {
+	request := writtenStepsRequest{KeysByRule: listed.keys, MinEpoch: round.Number, Selectors: e.conditions.FormatAlertSelectors(append(listed.readers, reader.rule)...)}
+	for _, reply := range e.askOwners(ctx, listed.rules, request) {
 		maps.Copy(epochs, reply.Epochs)
-		verified.incomplete.AddSet(reply.Awaited, compiler.LabelNames{}, func(time int64) int64 { return time })
+		verified.incomplete.AddSet(reply.Awaited, compiler.LabelNames{})
 	}
 	for _, input := range listed.rules {
 		rule := input.Rule
@@ -131,7 +132,7 @@ func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, mark
 		}
 	}
 	if verified.epoch == 0 { // A rule's node is unreachable or has just taken it over, so its incomplete alerts are not listed.
-		verified.incomplete.AddSet(reader.verification.incomplete, compiler.LabelNames{}, func(time int64) int64 { return time })
+		verified.incomplete.AddSet(reader.verification.incomplete, compiler.LabelNames{})
 	}
 	return verified
 }

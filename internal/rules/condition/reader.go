@@ -2,6 +2,7 @@ package condition
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"panedb/internal/compiler"
@@ -53,12 +54,29 @@ func (r *Reader) getCatalog() *catalog {
 
 // FindAlertKeys returns the labels in which each row of a rule, in any of its versions, equals the alerts that it depends on.
 func (r *Reader) FindAlertKeys(rule *ruleset.Rule) (keys compiler.LabelNames) {
+	for _, member := range r.listAlertInputs(rule) {
+		keys = keys.Intersect(member.Keys)
+	}
+	return keys
+}
+
+// FormatAlertSelectors returns the selectors by which rules, in any of their versions, read the series of alerts.
+func (r *Reader) FormatAlertSelectors(rules ...*ruleset.Rule) (selectors []string) {
+	for _, rule := range rules {
+		for _, member := range r.listAlertInputs(rule) {
+			selectors = append(selectors, ruleset.FormatSelector(member.Matchers))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(selectors)))
+}
+
+func (r *Reader) listAlertInputs(rule *ruleset.Rule) (listed []compiler.Input) {
 	for _, version := range ruleeval.ListVersions(rule) {
 		for _, member := range r.getCatalog().getCondition(version).selectors {
-			if ruleset.CanSelectAlerts(member.Matchers) {
-				keys = keys.Intersect(member.Keys)
+			if member.readsAlerts {
+				listed = append(listed, member.Input)
 			}
 		}
 	}
-	return keys
+	return listed
 }

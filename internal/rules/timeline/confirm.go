@@ -35,6 +35,8 @@ type Effects[L any] struct {
 	Held         *Alert[L]
 	HeldStepTime int64
 	HeldCount    int
+	// HeldActive holds those of them that are active, whose series of ALERTS therefore lack samples.
+	HeldActive []ChangingAlert[L]
 	// HasHeldChange reports that the present rows of such an alert give a start or an end.
 	HasHeldChange bool
 	Deferrals     Deferrals[L]
@@ -159,7 +161,9 @@ func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
 	if c.alert.HasEnded() {
 		return
 	}
-	c.countHold(unconfirmed[0].Time)
+	if c.countHold(unconfirmed[0].Time); c.alert.GetStatus().State != Inactive {
+		c.effects.HeldActive = append(c.effects.HeldActive, ChangingAlert[L]{c.alert.Labels, unconfirmed[0].Time})
+	}
 	for i, status := 0, c.alert.GetStatus(); i < len(unconfirmed) && !c.effects.HasHeldChange; i++ {
 		wasFiring := status.State == Firing
 		status = c.applyStep(status, &unconfirmed[i])

@@ -18,6 +18,8 @@ const (
 	WaitIfRepeating
 	// WaitIfStarting holds an alert that is not firing and has its row. It is for inputs whose absence can give that row.
 	WaitIfStarting
+	// WaitIfAlertIsHeld is WaitIfStarting for silent series of ALERTS. It is for those of an alert that its rule holds.
+	WaitIfAlertIsHeld
 	// WaitIfFailed holds a pending alert at a failed step, which would count toward its for. It is for all
 	// awaited inputs of the rule, since the late stale marker of any series can end a duplicate match.
 	WaitIfFailed
@@ -46,7 +48,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 			return previous.State == Firing && row == nil
 		case WaitIfFailed:
 			return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
-		case WaitIfStarting:
+		case WaitIfStarting, WaitIfAlertIsHeld:
 			return previous.State != Firing && row != nil && !(row.Value < wait.MinValue)
 		case WaitIfRepeating:
 			return (previous.State == Firing || previous.State == Pending && wait.HoldsPending) && previous.ActiveAt < wait.From

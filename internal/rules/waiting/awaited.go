@@ -55,12 +55,22 @@ func (s *AwaitedSet) AddGroup(keys compiler.LabelNames, added AwaitedGroup) {
 	}
 }
 
-// AddSet adds the groups of other, by their labels among keys. getTime maps their times, and omits a group with math.MaxInt64.
-func (s *AwaitedSet) AddSet(other AwaitedSet, keys compiler.LabelNames, getTime func(int64) int64) {
+// AddAllAlerts makes every alert wait from firstTime on.
+func (s *AwaitedSet) AddAllAlerts(firstTime int64) {
+	s.AddGroup(compiler.LabelNames{IsFinite: true}, AwaitedGroup{FirstTime: firstTime})
+}
+
+// AddSet adds the groups of other, by their labels among keys.
+func (s *AwaitedSet) AddSet(other AwaitedSet, keys compiler.LabelNames) {
+	s.AddMappedSet(other, keys, func(_ compiler.LabelNames, added AwaitedGroup) int64 { return added.FirstTime })
+}
+
+// AddMappedSet is AddSet with the times that getTime returns for a group and its own keys. math.MaxInt64 omits the group.
+func (s *AwaitedSet) AddMappedSet(other AwaitedSet, keys compiler.LabelNames, getTime func(compiler.LabelNames, AwaitedGroup) int64) {
 	for _, awaited := range other {
 		common := keys.Intersect(awaited.Keys)
 		for _, added := range awaited.Groups {
-			if added.FirstTime = getTime(added.FirstTime); added.FirstTime != math.MaxInt64 {
+			if added.FirstTime = getTime(awaited.Keys, added); added.FirstTime != math.MaxInt64 {
 				s.AddGroup(common, added)
 			}
 		}
@@ -117,7 +127,7 @@ func (s AwaitedSet) FindFirstTime(row labels.Labels) int64 {
 func (in Inputs) ListAwaitedAlerts() (set AwaitedSet) {
 	for _, input := range in.inputs {
 		if in.incompleteFrom != math.MaxInt64 {
-			set.AddGroup(compiler.LabelNames{IsFinite: true}, AwaitedGroup{FirstTime: in.incompleteFrom + input.MinAge})
+			set.AddAllAlerts(in.incompleteFrom + input.MinAge)
 		}
 		for key, tracked := range input.groups {
 			for _, wait := range tracked.waits {

@@ -68,12 +68,14 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	} else {
 		u.setTimers(tracked.gaps, previous.gaps)
 	}
-	isSilent := func(g gap) bool { return g.progressAt == timedOut && g.End == 0 }
-	tracked.addWaits(timeline.WaitIfStarting, func(g gap) bool { return g.progressAt != timedOut })
+	// The markers of an alert rule tell its readers when it awaits no input any more.
+	isAwaited := func(g gap) bool { return g.progressAt != timedOut && !u.input.IsAlerts }
+	isSilent := func(g gap) bool { return !isAwaited(g) && g.End == 0 }
+	tracked.addWaits(timeline.WaitIfStarting, isAwaited)
 	tracked.strictWaits, tracked.waits = tracked.waits, nil
-	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return g.progressAt != timedOut && (g.End == 0 || g.faultEnd != 0) })
-	tracked.addWaits(timeline.WaitIfRelated, func(g gap) bool { return g.progressAt != timedOut })
-	tracked.addWaits(timeline.WaitIfEnding, func(g gap) bool { return g.progressAt != timedOut || g.End == 0 })
+	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return isAwaited(g) && (g.End == 0 || g.faultEnd != 0) })
+	tracked.addWaits(timeline.WaitIfRelated, isAwaited)
+	tracked.addWaits(timeline.WaitIfEnding, func(g gap) bool { return isAwaited(g) || g.End == 0 })
 	for _, end := range listed.Ends {
 		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
 			tracked.waits = append(tracked.waits, timeline.Wait{From: end, Through: math.MaxInt64, Kind: timeline.WaitAlways})
@@ -115,7 +117,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 		case found && previous[index].faultEnd != 0:
 			next.progressAt, next.faultEnd = u.Now, previous[index].faultEnd
 		case u.lastWatermark == 0:
-			next.progressAt, next.faultEnd = u.resumeTimer(next.Due), u.Faults.delaying.findSpan(timestamp).end
+			next.progressAt, next.faultEnd = u.resumeTimer(next.Due, timestamp), u.Faults.delaying.findSpan(timestamp).end
 		case timestamp > u.lastWatermark:
 			next.progressAt, next.faultEnd = u.Now-topology.PaneWidth, u.Faults.delaying.findSpan(timestamp).end
 			next.progressAt = max(next.progressAt, min(timestamp, u.Now))
@@ -124,8 +126,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 		default:
 			next.progressAt = u.Now
 		}
-		// The markers of an alert rule tell its readers when it awaits no input any more.
-		if u.input.IsAlerts || next.progressAt != timedOut && u.Faults.measureServingTime(next.progressAt, u.Now) >= Timeout {
+		if next.progressAt != timedOut && u.Faults.measureServingTime(next.progressAt, u.Now) >= Timeout {
 			next.progressAt = timedOut
 		}
 	}
@@ -180,11 +181,12 @@ func (g *group) countOverdue(stepTime, windowAge int64) (count int) {
 }
 
 // resumeTimer returns the progressAt of a gap that the Tracker sees in its first update.
-func (u *groupUpdate) resumeTimer(due int64) int64 {
-	if index, found := u.resumed.findTimer(due); found {
+func (u *groupUpdate) resumeTimer(due, timestamp int64) int64 {
+	index, found := u.resumed.findTimer(due)
+	if found {
 		return u.resumed.Timers[index].ProgressAt
-	} else if due <= u.resumed.AwaitedAfter {
-		return timedOut
+	} else if due <= u.resumed.AwaitedAfter && !slices.ContainsFunc(u.resumed.Timers[:index], Timer.isRunning) {
+		return min(timestamp, u.Now)
 	}
 	return u.Now
 }

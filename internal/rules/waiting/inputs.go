@@ -57,9 +57,18 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		wait.From += i.Delay
 		waits = append(waits, wait)
 	}
-	// An active alert lacks samples only while its rule holds it, for any kind of wait. It then keeps its state.
-	if index := slices.IndexFunc(found.gaps, func(g gap) bool { return g.End == 0 }); i.CanStartByAbsence && index >= 0 {
-		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: timeline.WaitIfStarting, MinValue: math.Inf(-1)})
+	if i.CanStartByAbsence {
+		// An alert lacks samples for as long as its rule holds it, and keeps its state meanwhile. The series of a sender have the usual timeout.
+		waits = i.appendAbsenceWait(waits, found, timeline.WaitIfAlertIsHeld, func(g gap) bool { return g.End == 0 })
+		waits = i.appendAbsenceWait(waits, found, timeline.WaitIfStarting, func(g gap) bool { return g.End == 0 && g.progressAt != timedOut })
+	}
+	return waits
+}
+
+// appendAbsenceWait appends a wait from the step at which the series of the first counted gap leave the range of the selector.
+func (i *trackedInput) appendAbsenceWait(waits []timeline.Wait, found *group, kind timeline.WaitKind, isCounted func(gap) bool) []timeline.Wait {
+	if index := slices.IndexFunc(found.gaps, isCounted); index >= 0 {
+		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: kind, MinValue: math.Inf(-1)})
 	}
 	return waits
 }

@@ -14,14 +14,16 @@ const maxSavedTimers = 128
 
 // Progress is what the next evaluator of a rule needs to continue its timeouts. The zero value restarts them all.
 type Progress struct {
-	// AwaitedAfter is a time through which every gap has timed out.
+	// AwaitedAfter is a time through which every gap has timed out, or is within the tolerance.
 	AwaitedAfter int64
-	// Timers ascends by Due. It is immutable.
+	// Timers ascends by Due. No gap before the first running one, and through AwaitedAfter, has made progress since its Due. It is immutable.
 	Timers []Timer
 }
 
 // Timer is the start of the timeout of the gaps that begin at Due. It is 0 once that has passed.
 type Timer struct{ Due, ProgressAt int64 }
+
+func (t Timer) isRunning() bool { return t.ProgressAt != timedOut }
 
 // Merge returns the Progress of the inputs of both.
 func (p Progress) Merge(other Progress) Progress {
@@ -30,7 +32,10 @@ func (p Progress) Merge(other Progress) Progress {
 
 // Compact omits the timers that AwaitedAfter implies.
 func (p Progress) Compact() Progress {
-	index, _ := p.findTimer(p.AwaitedAfter + 1)
+	index := slices.IndexFunc(p.Timers, func(timer Timer) bool { return timer.isRunning() || timer.Due > p.AwaitedAfter })
+	if index < 0 {
+		return Progress{AwaitedAfter: p.AwaitedAfter}
+	}
 	return Progress{p.AwaitedAfter, p.Timers[index:]}
 }
 
@@ -38,13 +43,17 @@ func (p Progress) findTimer(due int64) (index int, found bool) {
 	return slices.BinarySearchFunc(p.Timers, due, func(timer Timer, due int64) int { return cmp.Compare(timer.Due, due) })
 }
 
-// normalizeTimers keeps the latest start for each Due, and the newest gaps.
+// normalizeTimers keeps the latest start for each Due, the first running timer, and the newest ones.
 func normalizeTimers(timers []Timer) []Timer {
 	slices.SortFunc(timers, func(a, b Timer) int {
 		return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(b.ProgressAt, a.ProgressAt))
 	})
 	timers = slices.CompactFunc(timers, func(a, b Timer) bool { return a.Due == b.Due })
-	return timers[max(0, len(timers)-maxSavedTimers):]
+	dropped := max(0, len(timers)-maxSavedTimers)
+	if index := slices.IndexFunc(timers[:dropped], Timer.isRunning); index >= 0 {
+		timers[dropped] = timers[index]
+	}
+	return timers[dropped:]
 }
 
 func measureProgress(groups map[uint64]*group, now int64) Progress {
@@ -60,7 +69,7 @@ func measureProgress(groups map[uint64]*group, now int64) Progress {
 		}
 	}
 	if len(progress.Timers) > maxSavedTimers { // Those of reordered scrapes have just started.
-		progress.Timers = slices.DeleteFunc(progress.Timers, func(timer Timer) bool { return timer.ProgressAt > now-topology.PaneWidth })
+		progress.Timers = slices.DeleteFunc(progress.Timers, func(timer Timer) bool { return min(timer.Due, timer.ProgressAt) > now-topology.PaneWidth })
 	}
 	progress.Timers = slices.Clone(normalizeTimers(progress.Timers))
 	return progress
