@@ -416,7 +416,7 @@ func BenchmarkStep(b *testing.B) {
 		run := node.evaluator.prepareRun(nil, nil, newAdmission(node.alertBudget, map[string]*alertRule{"": state}))
 		run.published.Watermark = result.Steps.Start
 		read := segmentRead{segment: state.segments[0], rows: condition.Update{Patches: []condition.Patch{{Steps: result.Steps, Rows: result}}}}
-		run.evaluateRule(b.Context(), &ruleRead{state, result.Steps, []segmentRead{read}})
+		run.evaluateRule(b.Context(), &ruleRead{state: state, newSteps: result.Steps, segments: []segmentRead{read}})
 		require.Equal(b, 60_000, state.sizes.alertCount)
 	}
 	node.publications.addWatermark(startTime, time.Now())

@@ -69,7 +69,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 				break
 			}
 		}
-		read.readThrough, read.epoch = through, a.published.Epoch
+		read.readThrough, read.epoch, read.certainRows = through, a.published.Epoch, read.certain
 		moment := a.moment
 		moment.RestoredAt = a.state.minEpoch.Watermark
 		read.inputs = a.tracker.Update(read.overdue.Inputs, moment, a.state.progress)

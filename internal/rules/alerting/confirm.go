@@ -114,6 +114,7 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 	}, verification)
 	state.verification.observeDeferrals(effects.Deferrals, r.published.Epoch, r.GetClock())
 	confirmed.changing, confirmed.held = effects.Deferrals.Changing, effects.HeldActive
+	confirmed.uncertain, completeThrough = effects.UncertainStarts, min(completeThrough, r.observeUncertainStarts(state, effects.UncertainStarts)-1)
 	state.addChanges(effects.Changes)
 	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
 	confirmed.outputSequence = state.nextOutputSequence
@@ -146,6 +147,9 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity) [
 	count := len(waits)
 	waits = s.inputs.AppendWaits(waits, row.Source.Value())
 	for i := count; i < len(waits); i++ {
+		if waits[i].IsWithinTolerance {
+			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())
+		}
 		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {
 			waits[i].From = max(waits[i].From, s.After+1)
 		}

@@ -140,7 +140,7 @@ func (e *evaluator) listDueSteps(state *alertRule) matrix.Steps {
 // needsRefresh reports that a rule must read its earlier steps even without a new one: at each pane,
 // when a reader asks for it, when it can complete a round of its verification, and at each epoch while a notification waits.
 func (e *evaluator) needsRefresh(state *alertRule) bool {
-	if state.needsFinalStep() || slices.ContainsFunc(state.segments, state.isUnread) {
+	if state.needsFinalStep() || state.uncertain.needsCheck(e.published.Watermark) || slices.ContainsFunc(state.segments, state.isUnread) {
 		return true
 	} else if !state.hasUnsettledSteps() || state.readEpoch.Number == e.published.Number {
 		return false
@@ -204,7 +204,11 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 				next.readableThrough, _ = e.getStepLimit(state, next.definition)
 			}
 			state.finalThrough = e.getFinalAlertsTime(state)
-			run.reads, state.readEpoch = append(run.reads, state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)), e.published.Epoch
+			read := state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)
+			if steps.Count == 0 && state.uncertain.activeAt != 0 {
+				read.certainFrom, state.uncertain.checkedWatermark = state.uncertain.activeAt, e.published.Watermark
+			}
+			run.reads, state.readEpoch = append(run.reads, read), e.published.Epoch
 		}
 	}
 	return run

@@ -71,6 +71,7 @@ type confirmedSteps struct {
 	through        int64
 	epoch          uint64
 	changing, held []timeline.ChangingAlert[*alertstore.Identity]
+	uncertain      []timeline.UncertainStart[*alertstore.Identity]
 	inputs         []waiting.Inputs
 	awaited        waiting.AwaitedSet
 }
@@ -154,6 +155,9 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 	reply.Awaited.AddMappedSet(written.awaited, keys, getReaderTime)
 	for _, inputs := range written.inputs {
 		reply.Awaited.AddMappedSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
+	}
+	for _, start := range written.uncertain {
+		addAlert(&reply.Awaited, start.Labels.Source.Value(), start.From)
 	}
 	for _, output := range postponed {
 		for _, point := range output.Points {

@@ -19,6 +19,8 @@ type ruleRead struct {
 	// newSteps holds the steps that the rule evaluates for the first time.
 	newSteps matrix.Steps
 	segments []segmentRead
+	// certainFrom, unless it is 0, is the first step whose certain rows are read.
+	certainFrom int64
 }
 
 // segmentRead brings a segment to the epoch of the batch.
@@ -27,6 +29,7 @@ type segmentRead struct {
 	request condition.Request
 	rows    condition.Update
 	overdue condition.InputResult
+	certain condition.CertainRows
 }
 
 // planRead asks for newSteps of the segment due, which may be nil, and for the changes of all steps that were read before.
@@ -115,6 +118,7 @@ func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 		}
 	}
 	r.readInputs(ctx, targets, inputRequests)
+	r.readCertainRows(ctx, reads)
 }
 
 // readInputs takes requests that are parallel to targets.

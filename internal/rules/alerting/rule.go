@@ -44,9 +44,10 @@ type alertRule struct {
 	// readEpoch is that of the last batch with the rule. One before minEpoch lacks samples that the saved state reflects.
 	readEpoch, minEpoch topology.Epoch
 
-	progress waiting.Progress
-	held     heldAlerts
-	sizes    ruleSizes
+	progress  waiting.Progress
+	held      heldAlerts
+	uncertain uncertainStarts
+	sizes     ruleSizes
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	// lastAlerts is parallel to the rows of the last whole result, with nil for its new alerts. Results are in label

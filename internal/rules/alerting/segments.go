@@ -9,6 +9,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/condition"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
@@ -25,6 +26,7 @@ type segment struct {
 	epoch       topology.Epoch
 	inputs      waiting.Inputs
 	keptRows    []keptRows
+	certainRows condition.CertainRows
 	// hasLegacyEpoch reports that epoch was read before topology.ClusterVersion3.
 	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.

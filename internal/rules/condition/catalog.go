@@ -51,6 +51,8 @@ type preparedCondition struct {
 	scopeNames []string
 	// groupings is parallel to selectors.
 	groupings []*grouping
+	// getCertaintyPlan returns the result of newCertaintyPlan.
+	getCertaintyPlan func() *certaintyPlan
 }
 
 func newCatalog(set *ruleset.Set) *catalog {
@@ -134,6 +136,7 @@ func (c *catalog) getCondition(rule *ruleset.Rule) *preparedCondition {
 		for _, member := range prepared.selectors {
 			prepared.groupings = append(prepared.groupings, c.getGrouping(member))
 		}
+		prepared.getCertaintyPlan = sync.OnceValue(func() *certaintyPlan { return newCertaintyPlan(c.set, rule, prepared) })
 		c.prepared[rule] = prepared
 	}
 	return c.prepared[rule]

@@ -36,8 +36,7 @@ type selector struct {
 	// readsAlerts is the result of ruleset.CanSelectAlerts.
 	readsAlerts bool
 	alertReads
-	reach    Reach
-	lowTotal LowTotal
+	reach Reach
 }
 
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
@@ -73,7 +72,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input, reach 
 		recorders := e.set.FindRecordingRules(input.Matchers)
 		e.selectors = append(e.selectors, selector{
 			Input: input, metricName: compiler.FindMetricName(input.Matchers), isRecorded: len(recorders) > 0, readsAlerts: ruleset.CanSelectAlerts(input.Matchers),
-			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path), lowTotal: findLowTotal(input),
+			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path),
 		})
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {

@@ -44,7 +44,6 @@ type Input struct {
 	CanStartByAbsence bool
 	AbsenceDelay      int64
 	Reach
-	LowTotal
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
 	// Keys holds the labels by which Groups differ.
@@ -85,17 +84,8 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 			}
 		}
 	}
-	// Further rounds apply the first interval of a source, read coarser groups, and count those whose sizes are outdated.
-	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
-		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
-		batch.addReads(pending)
-		reports, err := r.environment.Config.Summaries.ListGaps(ctx, published.Epoch, r.environment.Config.Tenant, batch.requests)
-		if err == nil {
-			pending, err = batch.acceptReports(reports, r.newRowEvaluator(ctx, published))
-		}
-		if err != nil {
-			return slices.Repeat([]InputResult{{Err: err}}, len(requests))
-		}
+	if err := r.readGroups(ctx, published, slices.Collect(maps.Values(reads)), minEndTime); err != nil {
+		return slices.Repeat([]InputResult{{Err: err}}, len(requests))
 	}
 	results := make([]InputResult, len(requests))
 	for i, request := range requests {
@@ -112,10 +102,26 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 	return results
 }
 
+// readGroups completes pending. Further rounds apply the first interval of a source, read coarser groups, and count those whose sizes are outdated.
+func (r *Reader) readGroups(ctx context.Context, published topology.Published, pending []*groupingRead, minEndTime int64) error {
+	for len(pending) > 0 && published.Watermark != 0 {
+		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
+		batch.addReads(pending)
+		reports, err := r.environment.Config.Summaries.ListGaps(ctx, published.Epoch, r.environment.Config.Tenant, batch.requests)
+		if err == nil {
+			pending, err = batch.acceptReports(reports, r.newRowEvaluator(ctx, published))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
 		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts,
-		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach, LowTotal: ages.lowTotal,
+		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
 	}
 }

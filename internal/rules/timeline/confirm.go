@@ -37,6 +37,8 @@ type Effects[L any] struct {
 	HeldCount    int
 	// HeldActive holds those of them that are active, whose series of ALERTS therefore lack samples.
 	HeldActive []ChangingAlert[L]
+	// UncertainStarts can have an alert twice.
+	UncertainStarts []UncertainStart[L]
 	// HasHeldChange reports that the present rows of such an alert give a start or an end.
 	HasHeldChange bool
 	Deferrals     Deferrals[L]
@@ -128,6 +130,7 @@ func (c *confirmation[L]) confirmSteps() {
 		previous, time := alert.GetStatus(), steps[i].Time
 		if c.isHeld(previous, time) {
 			c.recordHold(steps[i:])
+			c.recordUncertainStart(previous, time)
 			return
 		}
 		next := c.applyStep(previous, &steps[i])
@@ -186,6 +189,7 @@ func (c *confirmation[L]) recomputeSteps() {
 		next := c.applyStep(previous, &steps[i])
 		if next != alert.Phases[findPhase(alert.Phases, time)].Status && steps[0].Time > c.settledTime && c.isHeld(previous, time) {
 			c.countHold(steps[0].Time)
+			c.recordUncertainStart(previous, time)
 			return
 		}
 		phases = appendPhase(phases, time, next)

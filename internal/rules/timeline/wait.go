@@ -20,6 +20,8 @@ const (
 	WaitIfStarting
 	// WaitIfAlertIsHeld is WaitIfStarting for silent series of ALERTS. It is for those of an alert that its rule holds.
 	WaitIfAlertIsHeld
+	// WaitIfFiring holds the start of a firing that needs the row of such a step. It is for awaited inputs within the tolerance.
+	WaitIfFiring
 	// WaitIfFailed holds a pending alert at a failed step, which would count toward its for. It is for all
 	// awaited inputs of the rule, since the late stale marker of any series can end a duplicate match.
 	WaitIfFailed
@@ -29,32 +31,41 @@ const (
 type Wait struct {
 	From, Through int64
 	Kind          WaitKind
-	// MinValue is, for WaitIfStarting, the least value of a row that the inputs can disprove.
-	MinValue float64
+	// IsWithinTolerance reports that the inputs are few of their group. They then hold no firing that CertainTimes give.
+	IsWithinTolerance bool
+	// CertainTimes holds, if IsWithinTolerance, the steps at which the alert has its row whatever samples the inputs get.
+	CertainTimes []int64
 	// HoldsPending reports, for WaitIfRepeating, that a fault of the cluster can be what keeps the inputs silent.
 	HoldsPending bool
 }
 
+func (w Wait) hasStep(time int64) bool { return w.From <= time && time <= w.Through }
+
 // isHeld reports whether the alert must keep the status previous until the overdue inputs of a step arrive.
 func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
-	return time > c.settledTime && slices.ContainsFunc(c.waits, func(wait Wait) bool {
-		if time < wait.From || time > wait.Through {
-			return false
-		}
-		switch row := c.alert.findRun(time); wait.Kind {
-		case WaitIfRelated:
-			return previous.State != Inactive || row != nil || !c.precedesUnrelatedRow(time)
-		case WaitIfEnding:
-			return previous.State == Firing && row == nil
-		case WaitIfFailed:
-			return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
-		case WaitIfStarting, WaitIfAlertIsHeld:
-			return previous.State != Firing && row != nil && !(row.Value < wait.MinValue)
-		case WaitIfRepeating:
-			return (previous.State == Firing || previous.State == Pending && wait.HoldsPending) && previous.ActiveAt < wait.From
-		}
-		return true
-	})
+	return time > c.settledTime && (slices.ContainsFunc(c.waits, func(wait Wait) bool {
+		return c.isHeldBy(wait, previous, time) && (len(wait.CertainTimes) == 0 || previous.State == Firing || !c.findNextFiring(previous, time).isCertain)
+	}) || c.startsUncertainFiring(previous, time))
+}
+
+// isHeldBy ignores Wait.CertainTimes, and is false for WaitIfFiring.
+func (c *confirmation[L]) isHeldBy(wait Wait, previous Status, time int64) bool {
+	if !wait.hasStep(time) {
+		return false
+	}
+	switch row := c.alert.findRun(time); wait.Kind {
+	case WaitIfRelated:
+		return previous.State != Inactive || row != nil || !c.precedesUnrelatedRow(time)
+	case WaitIfEnding:
+		return previous.State == Firing && row == nil
+	case WaitIfFailed:
+		return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
+	case WaitIfStarting, WaitIfAlertIsHeld:
+		return previous.State != Firing && row != nil
+	case WaitIfRepeating:
+		return (previous.State == Firing || previous.State == Pending && wait.HoldsPending) && previous.ActiveAt < wait.From
+	}
+	return wait.Kind == WaitAlways
 }
 
 // precedesUnrelatedRow reports that the alert has a later row, and that a firing at a step would end before it.

@@ -131,7 +131,7 @@ func (in Inputs) ListAwaitedAlerts() (set AwaitedSet) {
 		}
 		for key, tracked := range input.groups {
 			for _, wait := range tracked.waits {
-				if listed := input.Groups[key]; listed != nil && wait.Kind != timeline.WaitIfEnding {
+				if listed := input.Groups[key]; listed != nil && holdsInactiveAlert(wait) {
 					set.AddGroup(input.Keys, AwaitedGroup{listed.Labels, wait.From})
 				}
 			}

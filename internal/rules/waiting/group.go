@@ -30,12 +30,15 @@ type group struct {
 	gaps        []gap
 	seriesCount int
 	waits       []timeline.Wait
-	// strictWaits holds the times at which any series is awaited, whatever the tolerance. Only the starts of a condition.LowTotal wait then.
-	strictWaits []timeline.Wait
 	// allSilentSince is the last Due, if every series is silent. Otherwise it is 0.
 	allSilentSince int64
 	// isSilencedByFault reports that a silent series has stopped during a fault that ended less than Timeout ago, or goes on.
 	isSilencedByFault bool
+}
+
+// holdsInactiveAlert reports a wait that the markers of the rule reflect, since its alert can start once the samples arrive.
+func holdsInactiveAlert(wait timeline.Wait) bool {
+	return wait.Kind != timeline.WaitIfEnding && wait.Kind != timeline.WaitIfFiring
 }
 
 // groupUpdate is what the groups of one input share in one Update.
@@ -71,11 +74,15 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	// The markers of an alert rule tell its readers when it awaits no input any more.
 	isAwaited := func(g gap) bool { return g.progressAt != timedOut && !u.input.IsAlerts }
 	isSilent := func(g gap) bool { return !isAwaited(g) && g.End == 0 }
-	tracked.addWaits(timeline.WaitIfStarting, isAwaited)
-	tracked.strictWaits, tracked.waits = tracked.waits, nil
-	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return isAwaited(g) && (g.End == 0 || g.faultEnd != 0) })
-	tracked.addWaits(timeline.WaitIfRelated, isAwaited)
-	tracked.addWaits(timeline.WaitIfEnding, func(g gap) bool { return isAwaited(g) || g.End == 0 })
+	isDelayedByFault := func(g gap) bool { return isAwaited(g) && g.faultEnd != 0 }
+	tolerance := tracked.seriesCount / toleranceDivisor
+	tracked.addWaits(timeline.Wait{Kind: timeline.WaitAlways}, tolerance, func(g gap) bool { return isAwaited(g) && (g.End == 0 || g.faultEnd != 0) })
+	tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfRelated}, tolerance, isAwaited)
+	tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfEnding}, 0, func(g gap) bool { return isAwaited(g) || g.End == 0 })
+	if tolerance > 0 {
+		tracked.addWaits(timeline.Wait{Kind: timeline.WaitAlways, IsWithinTolerance: true}, 0, isDelayedByFault)
+		tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfFiring, IsWithinTolerance: true}, 0, isAwaited)
+	}
 	for _, end := range listed.Ends {
 		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
 			tracked.waits = append(tracked.waits, timeline.Wait{From: end, Through: math.MaxInt64, Kind: timeline.WaitAlways})
@@ -132,42 +139,31 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 	}
 }
 
-// addWaits adds the times at which the counted gaps exceed the tolerance. An end has none, since a single series can be what keeps an aggregate firing.
-func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
+// addWaits adds a copy of template for each time in which the counted gaps have more than tolerance series.
+func (g *group) addWaits(template timeline.Wait, tolerance int, isCounted func(gap) bool) {
 	type edge struct {
 		time   int64
 		weight int
 	}
 	edges := make([]edge, 0, 8)
 	for _, next := range g.gaps {
-		weight := toleranceDivisor * next.Count
-		if next.faultEnd != 0 || kind == timeline.WaitIfEnding || kind == timeline.WaitIfStarting {
-			weight += g.seriesCount
-		}
 		if isCounted(next) && next.End == 0 {
-			edges = append(edges, edge{next.Due, weight})
+			edges = append(edges, edge{next.Due, next.Count})
 		} else if isCounted(next) {
-			edges = append(edges, edge{next.Due, weight}, edge{next.End, -weight})
+			edges = append(edges, edge{next.Due, next.Count}, edge{next.End, -next.Count})
 		}
 	}
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.weight, b.weight)) })
 	total := 0
 	for _, next := range edges {
-		wasExceeded := total > g.seriesCount
-		if total += next.weight; total > g.seriesCount && !wasExceeded {
-			g.waits = append(g.waits, timeline.Wait{From: next.time, Through: math.MaxInt64, Kind: kind})
-		} else if total <= g.seriesCount && wasExceeded {
+		wasExceeded := total > tolerance
+		if total += next.weight; total > tolerance && !wasExceeded {
+			template.From, template.Through = next.time, math.MaxInt64
+			g.waits = append(g.waits, template)
+		} else if total <= tolerance && wasExceeded {
 			g.waits[len(g.waits)-1].Through = next.time - 1
 		}
 	}
-}
-
-// countSeriesInGaps counts a series once for each of its gaps.
-func (g *group) countSeriesInGaps() (count int) {
-	for _, next := range g.gaps {
-		count += next.Count
-	}
-	return count
 }
 
 // countOverdue returns the number of series that lack samples for a step.

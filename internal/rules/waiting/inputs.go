@@ -41,14 +41,7 @@ var emptyGroup = &group{}
 
 // appendWaits extends the waits of a group to the steps whose windows contain them.
 func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeline.Wait {
-	listed := found.waits
-	if i.IsLowTotal {
-		listed = slices.Concat(listed, found.strictWaits)
-	}
-	for _, wait := range listed {
-		if wait.Kind == timeline.WaitIfStarting {
-			wait.MinValue = i.CountBound - float64(found.countSeriesInGaps())
-		}
+	for _, wait := range found.waits {
 		if wait.From > i.LastGapTime {
 			continue
 		} else if wait.Through != math.MaxInt64 {
@@ -68,7 +61,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 // appendAbsenceWait appends a wait from the step at which the series of the first counted gap leave the range of the selector.
 func (i *trackedInput) appendAbsenceWait(waits []timeline.Wait, found *group, kind timeline.WaitKind, isCounted func(gap) bool) []timeline.Wait {
 	if index := slices.IndexFunc(found.gaps, isCounted); index >= 0 {
-		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: kind, MinValue: math.Inf(-1)})
+		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: kind})
 	}
 	return waits
 }
@@ -115,16 +108,34 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 // DescribeWait returns why the alert of a row can wait at a step, or "".
 func (in Inputs) DescribeWait(row labels.Labels, stepTime int64) string {
 	hasStep := func(wait timeline.Wait) bool { return wait.From <= stepTime && stepTime <= wait.Through }
+	precedesStep := func(wait timeline.Wait) bool { return wait.Kind == timeline.WaitIfFiring && wait.From <= stepTime }
+	earlierCause := ""
 	for _, input := range in.inputs {
-		if found := input.findGroup(row); slices.ContainsFunc(input.appendWaits(nil, found), hasStep) {
+		found := input.findGroup(row)
+		if waits := input.appendWaits(nil, found); slices.ContainsFunc(waits, hasStep) {
 			if count := found.countOverdue(stepTime, input.WindowAge); count > 0 {
 				return fmt.Sprintf("%d series of %s are overdue", count, input.Selector)
 			}
 			return fmt.Sprintf("a series of %s has ended during a fault, and its successor can be in a retry", input.Selector)
+		} else if slices.ContainsFunc(waits, precedesStep) {
+			earlierCause = fmt.Sprintf("series of %s are overdue in the steps of its for", input.Selector)
 		}
 	}
 	if len(in.inputs) > 0 && in.incompleteFrom != math.MaxInt64 {
 		return "senders are retrying after an outage, or a backup is being restored"
 	}
-	return ""
+	return earlierCause
+}
+
+// ListTimedOutGaps returns the gaps that hold no start any more, in any group.
+func (in Inputs) ListTimedOutGaps() map[condition.GapKey]bool {
+	isTimedOut := map[condition.GapKey]bool{}
+	for _, input := range in.inputs {
+		for times, timer := range input.listTimers() {
+			key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: times.Due, End: times.End}
+			previous, found := isTimedOut[key]
+			isTimedOut[key] = timer.progressAt == timedOut && (previous || !found)
+		}
+	}
+	return isTimedOut
 }

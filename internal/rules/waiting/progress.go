@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"panedb/internal/rules/timeline"
 	"panedb/internal/topology"
 )
 
@@ -60,7 +59,7 @@ func measureProgress(groups map[uint64]*group, now int64) Progress {
 	progress := Progress{AwaitedAfter: math.MaxInt64}
 	for _, tracked := range groups {
 		for _, wait := range tracked.waits {
-			if wait.Kind != timeline.WaitIfEnding {
+			if holdsInactiveAlert(wait) {
 				progress.AwaitedAfter = min(progress.AwaitedAfter, wait.From-1)
 			}
 		}

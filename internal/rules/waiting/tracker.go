@@ -6,7 +6,7 @@
 // overdue, or any series that a fault has delayed, until those have made no progress for Timeout of serving
 // time. A series that has ended during a fault is awaited too, because its successor can be in a retry.
 // Series that are still overdue after that are silent, and hold only what timeline.Wait says.
-// The end of a firing waits for every overdue series, and so does the start of a low sum or count that they can disprove.
+// The end of a firing waits for every overdue series, and so does a start that they can disprove.
 package waiting
 
 import (
@@ -23,7 +23,7 @@ import (
 const (
 	// Timeout is the serving time, in milliseconds, for which overdue series are awaited without progress.
 	Timeout = topology.RetryTimeout
-	// toleranceDivisor gives the part of a group that holds nothing. A large fleet always has some late scrapes.
+	// toleranceDivisor gives the part of a group that holds only starts and ends. A large fleet always has some late scrapes.
 	toleranceDivisor = 50
 	// timedOut is the start of a timer that has expired.
 	timedOut = 0

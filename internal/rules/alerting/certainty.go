@@ -1,0 +1,59 @@
+package alerting
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/syncutil"
+)
+
+// A start that only a few series of a large group hold is released if their samples cannot disprove it. That takes a query
+// as costly as the rule, so it runs only for such a start, and in a batch after the one that sends the other rules' pages.
+
+// uncertainStarts describes the timeline.UncertainStart alerts of a rule, as of its last confirmation.
+type uncertainStarts struct {
+	// activeAt is their least ActiveAt. It is 0 if there are none, or if the rule cannot have certain rows.
+	activeAt int64
+	// checkedWatermark is that of the last epoch at which the certain rows were read.
+	checkedWatermark int64
+}
+
+func (u uncertainStarts) needsCheck(watermark int64) bool {
+	return u.activeAt != 0 && u.checkedWatermark < watermark
+}
+
+// observeUncertainStarts returns the first step at which one of starts is held, or math.MaxInt64.
+func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.UncertainStart[*alertstore.Identity]) (firstTime int64) {
+	firstTime, activeAt := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, start := range starts {
+		firstTime, activeAt = min(firstTime, start.From), min(activeAt, start.ActiveAt)
+	}
+	if len(starts) == 0 || !slices.ContainsFunc(state.segments, func(next *segment) bool { return r.conditions.CanHaveCertainRows(next.definition) }) {
+		activeAt = 0
+	}
+	state.uncertain.activeAt = activeAt
+	return firstTime
+}
+
+// readCertainRows sets those of the segments of reads without a new step. After an error, the starts keep waiting.
+func (r *groupRun) readCertainRows(ctx context.Context, reads []*ruleRead) {
+	ctx, cancel := context.WithTimeout(ctx, slowStepDuration)
+	defer cancel()
+	reads = slices.DeleteFunc(slices.Clone(reads), func(read *ruleRead) bool { return read.certainFrom == 0 })
+	syncutil.RunParallel(len(reads), maxParallelRules, func(index int) {
+		for i := range reads[index].segments {
+			next := &reads[index].segments[i]
+			steps := next.request.Steps
+			if steps = steps.Slice(steps.CountThrough(reads[index].certainFrom-1), steps.Count); steps.Count == 0 {
+				continue
+			}
+			var err error
+			if next.certain, err = r.conditions.ReadCertainRows(ctx, r.published, next.request.Rule, steps, next.inputs.ListTimedOutGaps()); err != nil {
+				r.Config.Logger.Debug("A start keeps waiting, because its certain rows could not be read", "rule", next.request.Rule.Name, "err", err)
+			}
+		}
+	})
+}
