@@ -32,9 +32,9 @@ func (e *Evaluator) ListGaps(ctx context.Context, partitions []Partition, reques
 	err := e.visitPartitions(ctx, partitions, len(requests), func(index int, reader inputs.Reader) (work.Counts, error) {
 		return e.gapTracker.AddPartition(reports[index], reader, &requests[index], ctx.Err)
 	})
-	if len(partitions) > 0 && partitions[0].Cluster != nil && partitions[0].Cluster.ClusterVersion < topology.ClusterVersion6 {
+	if len(partitions) > 0 && partitions[0].Cluster != nil && partitions[0].Cluster.ClusterVersion < topology.ClusterVersion7 {
 		for _, report := range slices.Concat(reports...) {
-			report.RemoveEndedCounts()
+			report.RemoveNewerFields(partitions[0].Cluster.ClusterVersion)
 		}
 	}
 	return reports, err

@@ -5,5 +5,6 @@
 - **Cause:** The fix let 90 s of any silence complete a `for`. A2 asks for that, but A1 forbids it where panedb has caused the silence.
 - **Fix:** If a series stopped during a fault, or while a node was unreachable, its last samples hold a pending alert until 90 s after that time.
 - **Tests:** "the last samples of a producer complete no for while a node is unreachable" and "they complete it 90 s after the node has returned" in `internal/rules/alerting/testdata/faults.txt`.
-- **Cost:** While a node stays dead and is not removed, the `for` of a host that dies waits for the lateness window. The cluster cannot tell that host from a sender of the dead node.
+- **That fix was too wide:** While a node stayed dead and was not removed, the `for` of every host that died waited for the lateness window (A2). A sender that has delivered since the loss does not depend on that node, so only a series whose last sample precedes it is held now. A gap had only the time of its first missing sample, which for a long interval is well after the loss, so from cluster version 7 it has the interval too. See "a host that has delivered since a node became unreachable completes its for after 90 s".
+- **Cost:** The `for` of a host that dies together with a node waits until 90 s after that node has returned or is removed, and at most for the lateness window. The cluster cannot tell that host from a sender of the dead node.
 - **A first fix was incomplete:** The rules that returned to the restarted node paged at once, since that node had seen no fault. It now takes the time before its start for one; see the scenario "nor do they when the rule returns to that node".

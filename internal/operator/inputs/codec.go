@@ -119,12 +119,20 @@ func DecodeReports(decoder *wire.Decoder) []Report {
 func encodeGap(encoder *wire.Encoder, gap Gap) {
 	encoder.Varint(gap.Due)
 	encoder.Varint(gap.End - int64(gap.EndedCount))
+	if gap.Interval != 0 || gap.Count == 0 { // No gap has a count of 0, so that announces the interval.
+		encoder.Count(0)
+		encoder.Varint(gap.Interval)
+	}
 	encoder.Count(gap.Count)
 }
 
 func decodeGap(decoder *wire.Decoder) Gap {
 	due, end := decoder.Varint(), decoder.Varint()
-	return Gap{Due: due, End: max(end, 0), Count: int(decoder.Uvarint()), EndedCount: int(-min(end, 0))}
+	gap := Gap{Due: due, End: max(end, 0), Count: int(decoder.Uvarint()), EndedCount: int(-min(end, 0))}
+	if gap.Count == 0 {
+		gap.Interval, gap.Count = decoder.Varint(), int(decoder.Uvarint())
+	}
+	return gap
 }
 
 func (s *Source) encodeSource(encoder *wire.Encoder) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/topology"
 )
 
 // Source is a set of series whose gaps are tracked together.
@@ -83,6 +84,8 @@ type Gap struct {
 	// EndedCount is the part of Count, in a gap without an End, whose last samples are stale markers. Those
 	// series join and leave a gap without a new sample. It is 0 before topology.ClusterVersion6.
 	EndedCount int
+	// Interval is the longest time, in a gap without an End, from the last sample of one of its series to Due. It is 0 before topology.ClusterVersion7.
+	Interval int64
 }
 
 // Merge adds the series of other, with shift added to their times.
@@ -131,6 +134,7 @@ func (g *Group) addGap(gap Gap) {
 		if g.Gaps[i].Due == gap.Due && g.Gaps[i].End == gap.End {
 			g.Gaps[i].Count += gap.Count
 			g.Gaps[i].EndedCount += gap.EndedCount
+			g.Gaps[i].Interval = max(g.Gaps[i].Interval, gap.Interval)
 			return
 		}
 	}
@@ -155,11 +159,13 @@ func (g *Group) Normalize() {
 	}
 }
 
-// RemoveEndedCounts makes r a report that the nodes before topology.ClusterVersion6 can decode.
-func (r *Report) RemoveEndedCounts() {
+// RemoveNewerFields makes r a report that the nodes of a version before topology.ClusterVersion7 can decode.
+func (r *Report) RemoveNewerFields(version topology.ClusterVersion) {
 	for _, group := range r.Groups {
 		for i := range group.Gaps {
-			group.Gaps[i].EndedCount = 0
+			if group.Gaps[i].Interval = 0; version < topology.ClusterVersion6 {
+				group.Gaps[i].EndedCount = 0
+			}
 		}
 	}
 }
@@ -222,6 +228,8 @@ func (g *Group) addTimeline(series timeline, count int, window TimeRange, reques
 		open := Gap{Due: series.getDueTime(), Count: count}
 		if series.isReturning {
 			open.EndedCount = count
+		} else {
+			open.Interval = series.interval
 		}
 		g.addGap(open)
 	}

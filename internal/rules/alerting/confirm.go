@@ -45,16 +45,13 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 	for step := range newCount {
 		r.observeDelay(state, read.newSteps.Time(step))
 	}
-	err, rowsErr := state.timeline.CheckLastStep()
-	if rowsErr != nil {
-		err = ruleeval.ErrRuleResult.Errorf("%v", rowsErr)
-	}
+	err = selectStepError(state.timeline.CheckLastStep())
 	if errors.Is(err, timeline.ErrNotRead) { // The step is settled, or the previous evaluator's.
 		if err = state.health.Err; ruleeval.IsTransient(err) {
 			err = nil
 		}
 	}
-	if err = cmp.Or(err, applied.correctionErr); newCount > 0 || err != nil || state.health.Err != nil {
+	if err = cmp.Or(err, applied.correctionErr, state.updateLateFailure()); newCount > 0 || err != nil || state.health.Err != nil {
 		r.UpdateHealth(state.rule, &state.health, r.start, err)
 	}
 	verification := r.prepareVerification(state)
@@ -63,6 +60,26 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 		verification.IsFinalStep = true
 	}
 	r.confirmSteps(state, verification)
+}
+
+func selectStepError(setErr, rowsErr error) error {
+	if rowsErr != nil {
+		return ruleeval.ErrRuleResult.Errorf("%v", rowsErr)
+	}
+	return setErr
+}
+
+// updateLateFailure returns the error of the steps that late samples have failed, until the rule has
+// had as many further steps, or other samples have repaired the last of them. It requires the mutex.
+func (r *alertRule) updateLateFailure() error {
+	last, failure := r.timeline.GetLastStepTime(), &r.lateFailure
+	if times := r.timeline.ListRevisedFailures(); len(times) > 0 {
+		stepTime := times[len(times)-1]
+		*failure = ruleeval.LateFailure{Err: selectStepError(r.timeline.CheckStep(stepTime)), StepTime: stepTime, Until: max(failure.Until, last+int64(len(times))*r.rule.StepInterval)}
+	} else if last < failure.Until && selectStepError(r.timeline.CheckStep(failure.StepTime)) == nil {
+		*failure = ruleeval.LateFailure{}
+	}
+	return failure.GetError(last)
 }
 
 // confirmSteps turns the effects of the timeline into changes and outputs, which the next commit releases. It requires the rule's mutex.

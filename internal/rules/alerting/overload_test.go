@@ -136,6 +136,36 @@ func TestSlowHistoryLoadKeepsTheStartOfALastingAlert(t *testing.T) {
 	}
 }
 
+func TestSkippedHistoryCompletesNoFor(t *testing.T) {
+	const lastStep = 140
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 0, for: 6m}]}]`)
+	f.AdvanceClock(time.Hour)
+	node := startNode(f)
+	for step := range int64(lastStep + 1) {
+		f.Write("load", "lasting", startTime+step*pane, 1)
+		f.Write("load", "twice", startTime+step*pane, map[bool]float64{true: 1}[step < 10 || step >= 95 && step < 110])
+	}
+	node.Advance(startTime)
+	node.Advance(startTime + lastStep*pane)
+	require.Positive(t, testutil.ToFloat64(node.metrics.skippedSteps))
+	require.Equal(t, []string{"lasting from 24"}, node.dispatchChanges())
+}
+
+func TestSkippedHistoryCompletesNoLongFor(t *testing.T) {
+	const lastStep = 140
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 0, for: 20m}]}]`)
+	f.AdvanceClock(time.Hour)
+	node := startNode(f)
+	for step := range int64(lastStep + 1) {
+		f.Write("load", "a", startTime+step*pane, map[bool]float64{true: 1}[step < 60 || step >= 95])
+	}
+	node.Advance(startTime)
+	node.Advance(startTime + lastStep*pane)
+	require.Positive(t, testutil.ToFloat64(node.metrics.skippedSteps))
+	require.Empty(t, node.dispatchChanges())
+	require.Equal(t, []float64{float64(startTime+(lastStep-maxHistorySteps+1)*pane) / 1000}, node.QueryAt("ALERTS_FOR_STATE", startTime+lastStep*pane))
+}
+
 func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "sum(load) > 0", "vector(1)"))
 	for step := range int64(61) {

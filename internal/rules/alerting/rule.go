@@ -71,7 +71,8 @@ type alertRule struct {
 	heldMarkedAt   int64
 	isMarkedAsHeld bool
 
-	health ruleeval.Health
+	health      ruleeval.Health
+	lateFailure ruleeval.LateFailure
 	// isHistorySlow restricts the steps of a history load to those that decide the present state.
 	isHistorySlow bool
 	// isolatedGroup is nil for a rule of the main group.

@@ -56,7 +56,7 @@ func (r *alertRule) setDefinition(rule *ruleset.Rule, now time.Time) {
 		r.progress.AwaitedAfter = 0 // It says nothing of the new inputs.
 	}
 	if rule.Query != r.rule.Query {
-		r.rowCount = -1
+		r.rowCount, r.lateFailure = -1, ruleeval.LateFailure{}
 	}
 	if !haveEqualSteps(rule, r.rule) || rule.QueryOffset != r.rule.QueryOffset || rule.Until != r.rule.Until {
 		r.advancedAt = now // Its steps were not due under the previous definition.
@@ -132,9 +132,9 @@ func (r *alertRule) findDueSteps(watermark int64) (*segment, matrix.Steps) {
 				historyRange = min(historyRange, (definition.For+definition.KeepFiringFor).Milliseconds()+2*definition.StepInterval)
 			}
 			skippedThrough := min(through-historyRange, definition.GetHistoryEnd())
-			// A slow history's skip ends the pending alerts. So it waits until the steps since the segment's start cover historyRange.
+			// A skip ends the pending alerts. So it waits until the steps since the segment's start cover historyRange.
 			remaining := next.listSteps(after, next.After+historyRange)
-			if r.isHistorySlow && remaining.Count > 0 && remaining.Start <= skippedThrough && r.hasPendingAlert() {
+			if remaining.Count > 0 && remaining.Start <= skippedThrough && r.hasPendingAlert() {
 				return next, next.listSteps(after, min(through, remaining.End()))
 			}
 			after = max(after, skippedThrough)
@@ -158,7 +158,7 @@ func (r *alertRule) skipSteps(next *segment, stepTime int64) int {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		next.After, next.readThrough, r.skippedThrough = stepTime-1, stepTime-1, skipped.End()
-		r.timeline.AddStep(timeline.Step{Time: skipped.End(), EndsPendingAlerts: r.isHistorySlow})
+		r.timeline.AddStep(timeline.Step{Time: skipped.End(), EndsPendingAlerts: true})
 	}
 	return skipped.Count
 }

@@ -39,6 +39,14 @@ type selector struct {
 	reach Reach
 }
 
+// canMissUnknownSeries is false if a row exists only with the one series of the selector that has its labels.
+func (s selector) canMissUnknownSeries() bool {
+	return !s.Keys.Invert().IsEmpty() || slices.ContainsFunc(s.Path, func(step compiler.PathStep) bool {
+		join, isBinary := step.Operator.(*parser.BinaryExpr)
+		return isBinary && (join.Op == parser.LUNLESS || join.Op == parser.LOR)
+	})
+}
+
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
 const maxExpandedSelectors = 1000
 

@@ -43,6 +43,8 @@ type Input struct {
 	// CanStartByAbsence is false unless IsAlerts. It reports that an open gap can add a row, from AbsenceDelay after its Due on.
 	CanStartByAbsence bool
 	AbsenceDelay      int64
+	// CanMissUnknownSeries reports that a series without any saved sample can change a row that others give.
+	CanMissUnknownSeries bool
 	Reach
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
@@ -120,7 +122,7 @@ func (r *Reader) readGroups(ctx context.Context, published topology.Published, p
 
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
-		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts,
+		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts, CanMissUnknownSeries: ages.canMissUnknownSeries(),
 		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
 	}

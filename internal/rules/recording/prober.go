@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,13 +12,15 @@ import (
 	"panedb/internal/work"
 )
 
-// probe finds the health of one recording rule at its newest step. Its points are stored much later.
+// probe finds the health of one recording rule at its newest step, or at one that late samples have changed. Its points are stored much later.
 type probe struct {
 	owner assignedRecording
 	rule  *ruleset.Rule
 	risks []*ruleeval.Task
 	// count is the number of the rule's series.
 	count ruleeval.Task
+	// late, unless it is nil, is the probe of an earlier step.
+	late *probe
 }
 
 func (s *Service) runProber(ctx context.Context) {
@@ -38,14 +41,15 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	_, _ = s.getHistory(ctx, published) // The sooner a change is seen, the fewer points it is presumed to affect.
 	markers, err := s.getMarkers(ctx, published)
 	var risks, counts []*ruleeval.Task
-	for _, pending := range probes {
+	allProbes := slices.Concat(probes, s.addLateProbes(ctx, published, probes))
+	for _, pending := range allProbes {
 		if err == nil { // Otherwise the rule is counted.
 			pending.owner.restoreSize(markers.sizes[pending.owner.Name])
 		}
 		risks = append(risks, pending.risks...)
 	}
 	ruleeval.RunTasks(ctx, s.Engine, published, risks...)
-	for _, pending := range probes {
+	for _, pending := range allProbes {
 		if pending.getTransientError() == nil && pending.needsCount() {
 			counts = append(counts, &pending.count)
 		}
@@ -57,7 +61,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 		seriesCounts[owner.Name] += finished.count.GetMaxCount()
 		owner.mutex.Lock()
 		current := owner.ruleHealth[finished.rule.PointsKey]
-		s.UpdateHealth(finished.rule, &current, start, finished.getError())
+		s.UpdateHealth(finished.rule, &current, start, cmp.Or(finished.getError(), owner.observeProbe(finished, published)))
 		owner.ruleHealth[finished.rule.PointsKey], owner.seriesCount = current, max(owner.seriesCount, seriesCounts[owner.Name])
 		owner.mutex.Unlock()
 	}
@@ -71,16 +75,23 @@ func (s *Service) listProbes(published topology.Published) (probes []*probe) {
 			if member.Until != 0 || last+member.PointDelay <= owned.probedAt && owned.isProbed(member) {
 				continue
 			}
-			added := &probe{owner: owned, rule: member, count: ruleeval.NewTask(member, member.Recorded.FormatCount(), ruleset.ListSteps(last-1, last, member.StepInterval))}
-			added.count.IsOneOff = !owned.isProbed(member) || len(member.GetRisks()) == 0 && member.Limit == 0
-			for _, risk := range member.GetRisks() {
-				added.risks = append(added.risks, new(ruleeval.NewTask(member, risk.Text, added.count.Steps)))
-			}
+			added := newProbe(owned, member, last)
+			added.count.IsOneOff = !owned.isProbed(member) || !canFail(member)
 			probes = append(probes, added)
 		}
 		owned.probedAt = published.Watermark
 	}
 	return probes
+}
+
+func canFail(rule *ruleset.Rule) bool { return len(rule.GetRisks()) > 0 || rule.Limit > 0 }
+
+func newProbe(owner assignedRecording, rule *ruleset.Rule, stepTime int64) *probe {
+	created := &probe{owner: owner, rule: rule, count: ruleeval.NewTask(rule, rule.Recorded.FormatCount(), ruleset.ListSteps(stepTime-1, stepTime, rule.StepInterval))}
+	for _, risk := range rule.GetRisks() {
+		created.risks = append(created.risks, new(ruleeval.NewTask(rule, risk.Text, created.count.Steps)))
+	}
+	return created
 }
 
 func (o *ownedRecording) isProbed(member *ruleset.Rule) bool {

@@ -54,6 +54,8 @@ type ownedRecording struct {
 	maxRange int64
 	// probedAt is the watermark of the last probe. Only the prober uses it.
 	probedAt int64
+	// probeHistories is keyed like ruleHealth. Only the prober uses it.
+	probeHistories map[string]*probeHistory
 	// checkedAt is the time of the last sample of checkedMetric that the recorder has written.
 	checkedAt int64
 
@@ -107,7 +109,7 @@ func (s *Service) assignRecordings() (assigned []assignedRecording) {
 	states := map[string]*ownedRecording{}
 	for _, name := range owners.Set.RecordedNames {
 		if candidate := owners.Set.Recordings[name]; owners.GetOwner(candidate.Rules[0]) == s.Config.Cluster.LocalNode() {
-			states[name] = cmp.Or(s.ownedRecordings[name], &ownedRecording{ruleHealth: map[string]ruleeval.Health{}})
+			states[name] = cmp.Or(s.ownedRecordings[name], &ownedRecording{ruleHealth: map[string]ruleeval.Health{}, probeHistories: map[string]*probeHistory{}})
 			assigned = append(assigned, assignedRecording{candidate, states[name]})
 		}
 	}

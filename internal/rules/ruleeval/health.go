@@ -30,6 +30,23 @@ type Health struct {
 	RunningSince time.Time
 }
 
+// LateFailure is the error of steps that have failed only once their late samples arrived. The newest step lacks those, and can keep succeeding.
+type LateFailure struct {
+	// Err is that of the step at StepTime.
+	Err      error
+	StepTime int64
+	// Until is the time from which the rule no longer reports it.
+	Until int64
+}
+
+// GetError returns what the rule reports at the time present.
+func (f LateFailure) GetError(present int64) error {
+	if f.Err == nil || present >= f.Until {
+		return nil
+	}
+	return fmt.Errorf("late samples have failed the step at %s: %w", time.UnixMilli(f.StepTime).UTC().Format(time.RFC3339), f.Err)
+}
+
 // SetWaitCause takes the time since which the rule's next step has been due.
 func (h *Health) SetWaitCause(cause string, since time.Time) {
 	h.WaitingSince = since

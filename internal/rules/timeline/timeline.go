@@ -354,10 +354,26 @@ func (e DuplicateError[L]) Error() string {
 
 // CheckLastStep returns the error that the caller has set for the last step or, otherwise, the error of its rows.
 func (t *Timeline[L]) CheckLastStep() (setErr, rowsErr error) {
-	if len(t.steps) == 0 {
+	return t.CheckStep(t.lastStepTime)
+}
+
+// ListRevisedFailures returns the times of the steps that had succeeded at the last call of Confirm, and do not any more.
+func (t *Timeline[L]) ListRevisedFailures() (times []int64) {
+	for i := range t.steps {
+		if step := &t.steps[i]; step.confirmedOutcome == outcomeSucceeded && step.getOutcome() != outcomeSucceeded {
+			times = append(times, step.Time)
+		}
+	}
+	return times
+}
+
+// CheckStep is CheckLastStep for the step at a time.
+func (t *Timeline[L]) CheckStep(time int64) (setErr, rowsErr error) {
+	steps := t.listSteps(time-1, time)
+	if len(steps) == 0 {
 		return ErrNotRead, nil
 	}
-	step := &t.steps[len(t.steps)-1]
+	step := &steps[0]
 	if step.err != nil || step.getOutcome() == outcomeSucceeded {
 		return step.err, nil
 	}

@@ -52,6 +52,14 @@ func (s spans) findSpan(time int64) span {
 	return span{}
 }
 
+// nodeLoss is the span in which a node was unreachable. It has taken no write after detectedAt.
+type nodeLoss struct {
+	span
+	node       topology.NodeID
+	detectedAt int64
+	hasEnded   bool
+}
+
 // Faults is what a node knows about the faults of the cluster that can have delayed samples. Its
 // times are on the cluster clock. The zero value knows nothing, and a copy is independent of its original.
 type Faults struct {
@@ -62,6 +70,8 @@ type Faults struct {
 	pauses spans
 	// longOutages holds those over maxFailoverDuration.
 	longOutages spans
+	// nodeLosses is immutable.
+	nodeLosses []nodeLoss
 	// These are as of the last epoch.
 	watermark, faultEnd, refusedAt int64
 	// startedAt is the time of the first epoch. The node itself was unreachable before it.
@@ -94,21 +104,42 @@ func (f *Faults) ObserveEpoch(published topology.Published, cluster *topology.Ma
 			f.longOutages = f.longOutages.withSpan(span{outage.Start - faultMargin, outage.End})
 		}
 	}
-	for _, node := range cluster.Nodes {
-		if !node.Alive {
-			f.delaying = f.delaying.withSpan(span{published.Watermark - faultMargin, now})
-			break
-		}
-	}
+	f.observeNodes(cluster, span{published.Watermark - faultMargin, now})
 	f.watermark = published.Watermark
 	for _, list := range []*spans{&f.published, &f.delaying, &f.pauses, &f.longOutages} {
 		*list = list.withoutSpansBefore(published.GetSettledTime())
 	}
 }
 
-// canSilence reports whether a fault that goes on, or ended under Timeout before now, can have stopped a sender at timestamp.
-func (f *Faults) canSilence(timestamp, now int64) bool {
-	return now-f.delaying.findSpan(timestamp).end < Timeout || timestamp < f.startedAt && now-f.startedAt < Timeout
+// observeNodes adds present to the faults if a node is unreachable.
+func (f *Faults) observeNodes(cluster *topology.Map, present span) {
+	losses := slices.DeleteFunc(slices.Clone(f.nodeLosses), func(loss nodeLoss) bool { return loss.hasEnded && present.end-loss.end >= Timeout })
+	for i, loss := range losses {
+		node, isMember := cluster.Nodes[loss.node]
+		losses[i].hasEnded = loss.hasEnded || !isMember || node.Alive
+	}
+	for id, node := range cluster.Nodes {
+		if node.Alive {
+			continue
+		} else if index := slices.IndexFunc(losses, func(loss nodeLoss) bool { return loss.node == id && !loss.hasEnded }); index >= 0 {
+			losses[index].end = present.end
+		} else {
+			// The published fault has begun at the last epoch that the node took part in.
+			start := cmp.Or(f.published.findSpan(present.start).start, present.start)
+			losses = append(losses, nodeLoss{span: span{start, present.end}, node: id, detectedAt: present.end})
+		}
+		f.delaying = f.delaying.withSpan(present)
+	}
+	f.nodeLosses = losses
+}
+
+// canSilence reports whether a fault that goes on, or ended under Timeout before now, can have stopped a sender before its sample
+// at timestamp. A sender that has delivered since the loss of a node does not depend on that node. interval is 0 if it is unknown.
+func (f *Faults) canSilence(timestamp, interval, now int64) bool {
+	return now-f.published.findSpan(timestamp).end < Timeout || timestamp < f.startedAt && now-f.startedAt < Timeout ||
+		slices.ContainsFunc(f.nodeLosses, func(loss nodeLoss) bool {
+			return loss.start <= timestamp && now-loss.end < Timeout && (interval == 0 || timestamp-interval <= loss.detectedAt+faultMargin)
+		})
 }
 
 // measureServingTime returns the part of the time from since to now in which senders could write.

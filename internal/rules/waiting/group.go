@@ -92,7 +92,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	silentCount := 0
 	for _, next := range tracked.gaps {
 		if isSilent(next) {
-			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Faults.canSilence(next.Due-u.input.MinAge, u.Now)
+			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Faults.canSilence(next.Due-u.input.MinAge, next.Interval, u.Now)
 			if silentCount += next.Count; silentCount >= tracked.seriesCount {
 				tracked.allSilentSince = next.Due
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/rules/condition"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
 )
 
@@ -85,6 +86,11 @@ func (in Inputs) GetProgress() Progress {
 	return progress
 }
 
+// awaitsUnknownSeries is true for any input during a restore, whose samples can also precede those of a known series.
+func (in Inputs) awaitsUnknownSeries(input *trackedInput) bool {
+	return in.incompleteFrom == ruleset.MinTime || in.incompleteFrom != math.MaxInt64 && input.CanMissUnknownSeries
+}
+
 // AppendWaits appends the waits of the alert of a row.
 func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
 	allSilentSince, hasCurrentInput, isSilencedByFault := int64(0), false, false
@@ -95,7 +101,7 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 		isSilencedByFault = isSilencedByFault || found.isSilencedByFault
 		// A recorded name seldom has series of its own, and its rule's inputs are listed too.
 		hasCurrentInput = hasCurrentInput || found.allSilentSince == 0 && (found != emptyGroup || !input.IsRecorded)
-		if in.incompleteFrom != math.MaxInt64 {
+		if in.awaitsUnknownSeries(input) {
 			waits = append(waits, timeline.Wait{From: in.incompleteFrom + input.MinAge, Through: math.MaxInt64, Kind: timeline.WaitAlways})
 		}
 	}
@@ -121,7 +127,7 @@ func (in Inputs) DescribeWait(row labels.Labels, stepTime int64) string {
 			earlierCause = fmt.Sprintf("series of %s are overdue in the steps of its for", input.Selector)
 		}
 	}
-	if len(in.inputs) > 0 && in.incompleteFrom != math.MaxInt64 {
+	if slices.ContainsFunc(in.inputs, func(input trackedInput) bool { return in.awaitsUnknownSeries(&input) }) {
 		return "senders are retrying after an outage, or a backup is being restored"
 	}
 	return earlierCause
