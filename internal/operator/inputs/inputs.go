@@ -44,6 +44,9 @@ var EmptyRange = TimeRange{math.MaxInt64, math.MinInt64}
 // IsEmpty reports whether r has no time.
 func (r TimeRange) IsEmpty() bool { return r.MinTime > r.MaxTime }
 
+// Contains reports whether r has a time.
+func (r TimeRange) Contains(time int64) bool { return r.MinTime <= time && time <= r.MaxTime }
+
 // Unite returns the shortest range that includes r and other.
 func (r TimeRange) Unite(other TimeRange) TimeRange {
 	return TimeRange{min(r.MinTime, other.MinTime), max(r.MaxTime, other.MaxTime)}

@@ -55,7 +55,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 	for i := 0; err == nil && i < len(reads); i++ {
 		read, through := &reads[i], reads[i].readThrough
 		a.keepStepsBeforeDeletion(read)
-		read.keepDeletedRows(a.conditions.ListDeletedRows(read.request))
+		read.keepDeletedRows(read.deleted, a.state.timeline.ListAlerts())
 		for _, patch := range read.rows.Patches {
 			count, err := a.applyPatch(read.segment, patch)
 			if read.err = err; err != nil {
@@ -99,7 +99,7 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		if ruleeval.IsTransient(stepErr) {
 			return count, stepErr
 		} else if stepErr == nil && target.hasKeptRows(time) && len(state.timeline.ListFailedTimes(time-1, time)) == 0 {
-			a.observations = slices.DeleteFunc(a.observations, func(row observation) bool { return target.isRowKept(time, row.Labels.Source.Value()) })
+			a.observations = slices.DeleteFunc(a.observations, func(row observation) bool { return a.isObservationIgnored(target, time, row) })
 			a.correctStep(time, nil)
 		} else if patch.Scope == nil {
 			a.replaceStep(target.newStep(time), stepErr)
@@ -120,7 +120,7 @@ func (a *application) removeRows(target *segment, patch condition.Patch) {
 			end = first + 1
 		}
 		a.state.timeline.RemoveRows(time, patch.Steps.Time(end-1), func(row *alertstore.Identity) bool {
-			return (patch.Scope == nil || patch.Scope.Contains(row.Source.Value())) && !target.isRowKept(time, row.Source.Value())
+			return (patch.Scope == nil || patch.Scope.Contains(row.Source.Value())) && target.getDeletionEffect(time, row.Source.Value()) == condition.NoEffect
 		})
 	}
 }

@@ -30,6 +30,7 @@ type segmentRead struct {
 	rows    condition.Update
 	overdue condition.InputResult
 	certain condition.CertainRows
+	deleted []condition.DeletedRows
 }
 
 // planRead asks for newSteps of the segment due, which may be nil, and for the changes of all steps that were read before.
@@ -105,8 +106,9 @@ func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 	inputs.Go(func() { r.readInputs(ctx, targets, inputRequests) })
 	updates := r.conditions.ReadRows(ctx, r.published, requests)
 	inputs.Wait()
+	deleted := r.conditions.ListDeletedRows(ctx, r.published, requests)
 	for i, target := range targets {
-		target.rows = updates[i]
+		target.rows, target.deleted = updates[i], deleted[i]
 	}
 	targets, inputRequests = nil, nil
 	for _, read := range reads { // A first alert needs the exact groups of all segments.

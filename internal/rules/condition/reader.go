@@ -33,13 +33,17 @@ type Reader struct {
 	// maxGroups is the number of groups with a gap from which a selector overflows.
 	maxGroups int
 
+	deletedGroups deletedGroupsCache
+
 	mutex   sync.Mutex
 	catalog *catalog
 }
 
 // NewReader returns a Reader.
 func NewReader(environment *ruleeval.Environment, recordings RecordingRules) *Reader {
-	return &Reader{environment: environment, recordings: recordings, maxGroups: 1 << 14}
+	created := &Reader{environment: environment, recordings: recordings, maxGroups: 1 << 14}
+	created.deletedGroups.results = map[deletedGroupsQuery]*deletedGroups{}
+	return created
 }
 
 // getCatalog returns the catalog of the current rule set.

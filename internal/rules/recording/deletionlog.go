@@ -9,6 +9,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/topology"
 )
 
 // Alert rules evaluate a step again when its samples change, and must not do so because of a deletion. So each
@@ -23,10 +24,16 @@ const (
 // deletionLog is the document deletionLogKey. It needs topology.ClusterVersion3.
 type deletionLog struct {
 	// No step after the Watermark of an entry has read its samples. One without Selectors stands for any series.
-	Entries []Deletion `json:"entries"`
+	Entries []loggedDeletion `json:"entries"`
 
 	parseOnce sync.Once
 	parsed    []ruleeval.RecentDeletion
+}
+
+type loggedDeletion struct {
+	Deletion
+	// EpochWatermark, unless it is 0, is that of the epoch with the number ID, which still shows the samples. It needs topology.ClusterVersion7.
+	EpochWatermark int64 `json:"epochWatermark,omitempty"`
 }
 
 // ListRecentDeletions returns the deletions whose samples an unsettled step can have read. The caller must not modify them.
@@ -36,7 +43,7 @@ func (s *Service) ListRecentDeletions() []ruleeval.RecentDeletion {
 		for _, entry := range log.Entries {
 			matcherSets, _ := compiler.Parser().ParseMetricSelectors(entry.Selectors) // ruleset.FormatSelector has printed them.
 			log.parsed = append(log.parsed, ruleeval.RecentDeletion{
-				ID: entry.ID, MatcherSets: matcherSets, MinTime: entry.MinTime, MaxTime: entry.MaxTime, Watermark: entry.Watermark,
+				ID: entry.ID, EpochWatermark: entry.EpochWatermark, MatcherSets: matcherSets, MinTime: entry.MinTime, MaxTime: entry.MaxTime, Watermark: entry.Watermark,
 			})
 		}
 	})
@@ -44,8 +51,8 @@ func (s *Service) ListRecentDeletions() []ruleeval.RecentDeletion {
 }
 
 // putEntry replaces an entry with the ID and key of added. Beyond the limits, it merges the oldest entries.
-func (l *deletionLog) putEntry(added Deletion, settledTime int64) {
-	l.Entries = append(slices.DeleteFunc(l.Entries, func(entry Deletion) bool {
+func (l *deletionLog) putEntry(added loggedDeletion, settledTime int64) {
+	l.Entries = append(slices.DeleteFunc(l.Entries, func(entry loggedDeletion) bool {
 		return entry.Watermark <= settledTime || entry.ID == added.ID && entry.getKey() == added.getKey()
 	}), added)
 	size := 0
@@ -54,7 +61,7 @@ func (l *deletionLog) putEntry(added Deletion, settledTime int64) {
 			for _, older := range l.Entries[:index] {
 				merged.MinTime, merged.MaxTime, merged.Watermark = min(merged.MinTime, older.MinTime), max(merged.MaxTime, older.MaxTime), max(merged.Watermark, older.Watermark)
 			}
-			merged.Selectors = nil
+			merged.Selectors, merged.EpochWatermark = nil, 0
 			l.Entries = slices.Replace(l.Entries, 0, index+1, merged)
 			return
 		}
@@ -77,10 +84,14 @@ func (s *Service) sendLoggedCommand(ctx context.Context, sendCommand func() erro
 	}
 	// The first watermark stays if this node fails.
 	id, watermark := published.Number, published.Watermark+deletionTimeout.Milliseconds()
+	var epochWatermark int64
+	if s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion7 {
+		epochWatermark = published.Watermark
+	}
 	putEntry := func(next *deletionLog) error {
 		for _, entry := range entries {
 			entry.ID, entry.Watermark = id, watermark
-			next.putEntry(entry, published.GetSettledTime())
+			next.putEntry(loggedDeletion{entry, epochWatermark}, published.GetSettledTime())
 		}
 		return nil
 	}

@@ -48,7 +48,7 @@ func (c *confirmation[L]) findNextFiring(status Status, time int64) (next nextFi
 
 func (c *confirmation[L]) isRowCertain(time int64) bool {
 	return time <= c.settledTime || !slices.ContainsFunc(c.waits, func(wait Wait) bool {
-		return wait.Kind == WaitIfFiring && wait.hasStep(time) && !slices.Contains(wait.CertainTimes, time)
+		return wait.Kind == WaitIfFiring && wait.HasStep(time) && !slices.Contains(wait.CertainTimes, time)
 	})
 }
 

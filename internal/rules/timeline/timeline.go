@@ -385,6 +385,12 @@ func (t *Timeline[L]) CheckStep(time int64) (setErr, rowsErr error) {
 	return nil, fmt.Errorf("exceeded limit of %d with %d alerts", step.Limit, step.rowCount)
 }
 
+// HasRow reports whether a step has the source of row.
+func (t *Timeline[L]) HasRow(time int64, row Row[L]) bool {
+	alert := t.byKey[row.Key]
+	return alert != nil && slices.ContainsFunc(alert.Runs, func(run Run[L]) bool { return run.Source == row.Source && run.contains(time) })
+}
+
 // CountRows returns the number of rows of a step.
 func (t *Timeline[L]) CountRows(time int64) (count int) {
 	for _, step := range t.listSteps(time-1, time) {

@@ -39,7 +39,8 @@ type Wait struct {
 	HoldsPending bool
 }
 
-func (w Wait) hasStep(time int64) bool { return w.From <= time && time <= w.Through }
+// HasStep reports whether w includes the step at a time.
+func (w Wait) HasStep(time int64) bool { return w.From <= time && time <= w.Through }
 
 // isHeld reports whether the alert must keep the status previous until the overdue inputs of a step arrive.
 func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
@@ -50,7 +51,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 
 // isHeldBy ignores Wait.CertainTimes, and is false for WaitIfFiring.
 func (c *confirmation[L]) isHeldBy(wait Wait, previous Status, time int64) bool {
-	if !wait.hasStep(time) {
+	if !wait.HasStep(time) {
 		return false
 	}
 	switch row := c.alert.findRun(time); wait.Kind {

@@ -113,7 +113,7 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 
 // DescribeWait returns why the alert of a row can wait at a step, or "".
 func (in Inputs) DescribeWait(row labels.Labels, stepTime int64) string {
-	hasStep := func(wait timeline.Wait) bool { return wait.From <= stepTime && stepTime <= wait.Through }
+	hasStep := func(wait timeline.Wait) bool { return wait.HasStep(stepTime) }
 	precedesStep := func(wait timeline.Wait) bool { return wait.Kind == timeline.WaitIfFiring && wait.From <= stepTime }
 	earlierCause := ""
 	for _, input := range in.inputs {
