@@ -9,6 +9,19 @@
   - A future `startsAt`. Alertmanager starts `group_wait` when it receives the alert.
   - Sending the start and the end now, and the firing again later. The first request creates the group, so the second waits for `group_interval`, and a short firing that pages today would be lost.
   - Extending every late firing. A firing that was too short to page would then page.
-- **What remains:** An alert that starts in time, and ends while an ended late firing inhibits it, is not extended. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.
 - **Tests:** `TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape`, and the instance `later` of `TestLateFiringsPageAndInhibit`.
 - **Cost:** `GET` requests to Alertmanager for up to 20 minutes after a late start. A receiver that refuses them loses nothing.
+
+## Three more missed pages
+
+- **Found by:** a model's independent test of [the fix that followed](extended-late-firing-pages-falsely.md), with a real Alertmanager.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A warning fired between two late firings of its inhibitor | Those counted as one, from the first start on | The annotation `panedb_pauses` has the times between them. A pause counts if it has the first flush, or lasts a `group_interval` |
+| A warning began 30 s before its inhibitor, under a `group_wait` of 10 s | The longest `group_wait` of all routes counted, and at least 25 s | The node follows the alert's labels through the routes, with Alertmanager's own matchers. A matcher that those cannot parse counts both ways |
+| A prompt warning began and ended while an ended late firing inhibited it | Only late firings were extended | While one of its late firings outlasts its end, a node extends its prompt ones too |
+
+- **Rejected:** Listing Alertmanager's alerts after every start: a healthy cluster would then poll it without end. Cutting the late firing short: that releases the late alerts which it rightly inhibits. Letting its node post the other alert: the resent end of that alert's node would undo it.
+- **Tests:** Three more cases of the test above, and `TestPromptFiringOutlastsALateInhibitorThatHasEnded`.
+- **What remains:** The third case, if no rule of the prompt alert's node has such a late firing; `TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode` shows it. A failover forgets the pauses. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.

@@ -10,6 +10,7 @@ import (
 const (
 	startsAtAnnotation, endsAtAnnotation = "panedb_starts_at", "panedb_ends_at"
 	firstStartsAtAnnotation              = "panedb_first_starts_at"
+	pausesAnnotation                     = "panedb_pauses"
 	// maxLateDuration is how long a late firing may outlast the delivery of its end.
 	maxLateDuration = 10 * time.Minute
 )
@@ -40,6 +41,7 @@ func RestoreTrueTimes(posted model.Alert, sentBy time.Time) (model.Alert, error)
 		}
 		restored.Annotations = restored.Annotations.Clone()
 		delete(restored.Annotations, firstStartsAtAnnotation)
+		delete(restored.Annotations, pausesAnnotation)
 	}
 	return restored, nil
 }

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/timeline"
+	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -55,6 +56,42 @@ func (n namesakes) addEqualPoints(points []rulePoint) []alertstore.Point {
 		}
 	}
 	return slices.Concat(active, equal, inactive)
+}
+
+// replaceHidingEnds returns batch with the value of an equal alert in place of each end that lies between two steps of that
+// alert's rule. Its stale markers would hide that alert until the next step. It modifies no output of batch.
+func (n namesakes) replaceHidingEnds(batch stateBatch) stateBatch {
+	batch = slices.Clone(batch)
+	for i := range batch {
+		output, isCloned := &batch[i], false
+		for index := 0; len(n[output.state]) > 0 && index < len(output.Points); index++ {
+			ended := output.Points[index]
+			if ended.State != timeline.Inactive || ended.Previous == timeline.Inactive {
+				continue
+			}
+			for _, other := range n[output.state] {
+				if continued := other.listPointBetweenSteps(ended.Key, ended.Time); len(continued) > 0 {
+					if !isCloned {
+						output.Points, isCloned = slices.Clone(output.Points), true
+					}
+					continued[0].Previous = ended.Previous
+					output.Points[index] = continued[0]
+					break
+				}
+			}
+		}
+	}
+	return batch
+}
+
+// listPointBetweenSteps returns the point of an alert at a time that is no step of the rule, if the alert was active before it, and the rule has a later step.
+func (r *alertRule) listPointBetweenSteps(key serieskey.Hash, time int64) []alertstore.Point {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stepTime, version := ruleeval.FindNextStep(r.rule, time-1); version == nil || stepTime == time {
+		return nil
+	}
+	return r.convertPoints(r.timeline.ListLastActivePoint(key, time))
 }
 
 // listExposedPoints returns the active points of batch that the stale marker of another rule may hide. Without

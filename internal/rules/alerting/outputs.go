@@ -245,8 +245,9 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 
 // writeOutputs returns the parts of batch that need a later watermark. It fails only when ctx ends.
 func (s *Service) writeOutputs(ctx context.Context, batch stateBatch, watermark int64) (postponed stateBatch, err error) {
-	current, postponed := batch.separatePostponed(watermark)
 	related := s.listNamesakes()
+	batch = related.replaceHidingEnds(batch)
+	current, postponed := batch.separatePostponed(watermark)
 	if current, err = s.writeCorrections(ctx, current, related); err != nil {
 		return nil, err
 	}

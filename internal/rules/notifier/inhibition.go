@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,6 +17,7 @@ import (
 // Late firings all begin now, so in Alertmanager they overlap alerts that they never overlapped, and those can inhibit them.
 // Only Alertmanager knows its inhibit rules, and the alerts of all nodes. So a node with late firings asks it what inhibits
 // them. If the true times of both would have let one page, that one stays firing until Alertmanager can page it.
+// While one of its late firings outlasts its end, the node does so for its prompt firings too.
 
 const (
 	// maxExtendedDuration, in milliseconds, bounds such a firing from its posted start. Its inhibitor can last for maxLateDuration.
@@ -24,11 +26,14 @@ const (
 	listingIdleFactor = 9
 )
 
-// lateFiring is the last firing of an alert, whose start was sent late, at startsAt.
-type lateFiring struct {
-	outbox    *Outbox
-	key       serieskey.Hash
-	startsAt  int64
+// postedFiring is the last firing of an alert, which Alertmanager has with the start startsAt.
+type postedFiring struct {
+	outbox   *Outbox
+	key      serieskey.Hash
+	startsAt int64
+	isLate   bool
+	// These are as Alertmanager lists them.
+	labels    labels.Labels
 	trueTimes firingTimes
 }
 
@@ -42,22 +47,30 @@ func (s *sender) runInhibitionChecks(ctx context.Context) {
 	}
 }
 
-// listLateFirings returns those that the Alertmanager has as firing and that can be extended, by the hash of their labels there.
-func (s *sender) listLateFirings(now int64) map[uint64]lateFiring {
-	firings, builder := map[uint64]lateFiring{}, labels.NewBuilder(labels.EmptyLabels())
+// listExtensibleFirings returns those that the Alertmanager has as firing and that can be extended, by the hash of their labels there.
+func (s *sender) listExtensibleFirings(now int64) map[uint64]postedFiring {
+	keys, hasEndedFiring := map[*Outbox][]serieskey.Hash{}, false
 	for _, outbox := range s.notifier.listOutboxes() {
-		var keys []serieskey.Hash
+		keys[outbox] = nil
 		outbox.mutex.Lock()
 		for key, shift := range outbox.log.Shifts {
 			if now < shift.StartsAt+maxExtendedDuration && (!shift.HasEnded || now < shift.FiringUntil) {
-				keys = append(keys, key)
+				keys[outbox], hasEndedFiring = append(keys[outbox], key), hasEndedFiring || shift.HasEnded
 			}
 		}
 		outbox.mutex.Unlock()
-		outbox.visitStates(s, keys, func(key serieskey.Hash, state *Change) {
-			if state != nil {
-				firings[state.buildWithExternal(builder, state.External).Hash()] = lateFiring{outbox: outbox, key: key, startsAt: state.shift.StartsAt}
+	}
+	firings, builder := map[uint64]postedFiring{}, labels.NewBuilder(labels.EmptyLabels())
+	for outbox, listed := range keys {
+		if hasEndedFiring {
+			listed = append(listed, outbox.config.Source.ListFiringKeys()...)
+		}
+		outbox.visitStates(s, listed, func(key serieskey.Hash, state *Change) {
+			if state == nil {
+				return
 			}
+			firing := postedFiring{outbox: outbox, key: key, startsAt: state.shift.StartsAt, isLate: state.shift.StartsAt != 0}
+			firings[state.buildWithExternal(builder, state.External).Hash()] = firing
 		})
 	}
 	return firings
@@ -65,7 +78,7 @@ func (s *sender) listLateFirings(now int64) map[uint64]lateFiring {
 
 func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	now := s.notifier.config.GetClusterTime().UnixMilli()
-	firings, byInhibitor := s.listLateFirings(now), map[string][]lateFiring{}
+	firings, byInhibitor := s.listExtensibleFirings(now), map[string][]postedFiring{}
 	if len(firings) == 0 || s.isFailing.Load() {
 		return nil
 	}
@@ -73,7 +86,9 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	defer cancel()
 	err := s.visitAlerts(ctx, "active=false", func(listed *gettableAlert) error {
 		if firing, found := firings[listed.Labels.Hash()]; found && len(listed.Status.InhibitedBy) > 0 {
-			firing.trueTimes = listed.getTrueTimes()
+			if firing.labels, firing.trueTimes = listed.Labels, listed.getTrueTimes(); !firing.isLate {
+				firing.startsAt = firing.trueTimes.startsAt
+			}
 			byInhibitor[listed.Status.InhibitedBy[0]] = append(byInhibitor[listed.Status.InhibitedBy[0]], firing)
 		}
 		return nil
@@ -81,16 +96,17 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	if len(byInhibitor) == 0 {
 		return err
 	}
-	timing := s.readGroupTiming(ctx)
+	root := s.readRootRoute(ctx)
 	return s.visitAlerts(ctx, "", func(inhibitor *gettableAlert) error {
 		for _, firing := range byInhibitor[inhibitor.Fingerprint] {
-			inhibitorTimes, inhibitedUntil := inhibitor.getTrueTimes(), inhibitor.EndsAt.UnixMilli()
-			inhibitorTimes.startsAt = inhibitor.parseTime(FirstStartsAtAnnotation, inhibitorTimes.startsAt)
-			if inhibitorTimes.endsAt == math.MaxInt64 { // The next check follows it further.
+			timing, inhibitedUntil := root.findTiming(firing.labels), inhibitor.EndsAt.UnixMilli()
+			hasInhibitorEnded := inhibitor.getTrueTimes().endsAt != math.MaxInt64
+			if !hasInhibitorEnded { // The next check follows it further.
 				inhibitedUntil = now + DispatchInterval.Milliseconds()
 			}
-			hasPaged := inhibitor.StartsAt.UnixMilli() >= timing.getLastInhibitingStart(firing.startsAt)
-			if duration := timing.getUninhibitedDuration(firing.trueTimes, inhibitorTimes); duration > 0 && !hasPaged {
+			// The start of a prompt inhibitor can precede its arrival by the delay that makes a start late.
+			hasPaged := inhibitor.StartsAt.UnixMilli() >= firing.startsAt+max(timing.maxWait, defaultMaxStartDelay.Milliseconds())
+			if duration := timing.getUninhibitedDuration(firing.trueTimes, inhibitor.listTrueFirings(), now); duration > 0 && !hasPaged && (firing.isLate || hasInhibitorEnded) {
 				firing.extend(inhibitedUntil + duration)
 			}
 		}
@@ -100,45 +116,63 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 
 // getTrueTimes returns the end math.MaxInt64 for an alert that is not only outlasting its end.
 func (a *gettableAlert) getTrueTimes() firingTimes {
-	return firingTimes{a.parseTime(StartsAtAnnotation, a.StartsAt.UnixMilli()), a.parseTime(EndsAtAnnotation, math.MaxInt64)}
+	return firingTimes{parseTime(a.Annotations.Get(StartsAtAnnotation), a.StartsAt.UnixMilli()), parseTime(a.Annotations.Get(EndsAtAnnotation), math.MaxInt64)}
 }
 
-func (a *gettableAlert) parseTime(annotation string, fallback int64) int64 {
-	if parsed, err := time.Parse(time.RFC3339, a.Annotations.Get(annotation)); err == nil {
+// listTrueFirings returns, in order, the firings that the alert stands for.
+func (a *gettableAlert) listTrueFirings() (firings []firingTimes) {
+	last := a.getTrueTimes()
+	last.startsAt = parseTime(a.Annotations.Get(FirstStartsAtAnnotation), last.startsAt)
+	for pause := range strings.FieldsSeq(a.Annotations.Get(PausesAnnotation)) {
+		end, nextStart, _ := strings.Cut(pause, "/")
+		firings, last.startsAt = append(firings, firingTimes{last.startsAt, parseTime(end, last.startsAt)}), parseTime(nextStart, last.startsAt)
+	}
+	return append(firings, last)
+}
+
+func parseTime(text string, fallback int64) int64 {
+	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
 		return parsed.UnixMilli()
 	}
 	return fallback
 }
 
-// getLastInhibitingStart returns the time before which an inhibitor can precede the first flush of a firing, on any route.
-// The start of an inhibitor that is within the delay of a prompt start can do so too.
-func (t groupTiming) getLastInhibitingStart(startsAt int64) int64 {
-	return startsAt + max(t.maxWait, defaultMaxStartDelay.Milliseconds())
-}
-
-// getUninhibitedDuration returns how long a late firing must outlast its inhibitor to page as it would have with the true times, or 0.
-func (t groupTiming) getUninhibitedDuration(firing, inhibitor firingTimes) int64 {
+// getUninhibitedDuration returns how long a firing must outlast its inhibitor to page as it would have with the true times, or 0.
+func (t groupTiming) getUninhibitedDuration(firing firingTimes, inhibitors []firingTimes, now int64) int64 {
 	firstFlush := firing.startsAt + t.wait
-	isInhibitedFirst := inhibitor.startsAt < min(firing.endsAt, t.getLastInhibitingStart(firing.startsAt)) && inhibitor.endsAt > firstFlush
+	index := slices.IndexFunc(inhibitors, func(inhibitor firingTimes) bool {
+		return inhibitor.startsAt < min(firing.endsAt, firing.startsAt+max(t.maxWait, 1)) && inhibitor.endsAt > firstFlush
+	})
 	// Its group has had the first flush, so it needs to last until the next.
-	flushDelay, hasEnded := t.interval+DispatchInterval.Milliseconds(), firing.endsAt != math.MaxInt64
+	flushDelay, endsAt := t.interval+DispatchInterval.Milliseconds(), min(firing.endsAt, now)
 	switch {
-	case firing.endsAt < firstFlush, isInhibitedFirst && !hasEnded:
+	case endsAt < firstFlush:
 		return 0
-	case !hasEnded:
+	case index < 0 && firing.endsAt == math.MaxInt64:
 		return flushDelay
-	case !isInhibitedFirst:
-		return max(flushDelay, min(firing.endsAt-firing.startsAt, maxLateDuration))
+	case index < 0:
+		return max(flushDelay, min(endsAt-firing.startsAt, maxLateDuration))
 	}
-	return max(0, firing.endsAt-inhibitor.endsAt)
+	inhibitedUntil := inhibitors[index].endsAt
+	for _, next := range inhibitors[index+1:] {
+		if min(next.startsAt, endsAt)-inhibitedUntil >= t.interval { // That pause has had a flush.
+			return flushDelay
+		} else if next.startsAt < endsAt {
+			inhibitedUntil = next.endsAt
+		}
+	}
+	return max(0, endsAt-inhibitedUntil)
 }
 
 // extend keeps the alert firing in all Alertmanagers until a time, unless it has started again.
-func (f lateFiring) extend(until int64) {
+func (f postedFiring) extend(until int64) {
 	o := f.outbox
 	o.mutex.Lock()
 	shift, until := o.log.Shifts[f.key], min(until, f.startsAt+maxExtendedDuration)
 	var outdated []*delivery
+	if _, hasChanged := o.lastSequences[f.key]; !f.isLate && shift.StartsAt == 0 && !hasChanged && o.log.RecentEnds[f.key] == nil {
+		shift.StartsAt, shift.HasEnded = f.startsAt, false // Its end is then sent like that of a late firing.
+	}
 	if shift.StartsAt == f.startsAt && shift.FiringUntil < until {
 		shift.FiringUntil = until
 		if o.log.Shifts[f.key], o.isUnsaved = shift, true; shift.HasEnded {

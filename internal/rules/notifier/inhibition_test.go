@@ -37,7 +37,9 @@ func TestLateFiringThatHasPagedIsNotExtended(t *testing.T) {
 }
 
 func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
-	const config = "route: {group_wait: 20s, routes: [{group_interval: 1m}, {group_interval: 6m, group_wait: 40s}]}"
+	const config = "route: {group_wait: 20s, routes: [{group_interval: 1m, continue: true}, {group_interval: 6m, group_wait: 40s}]}"
+	const otherRoutes = `route: {group_wait: 10s, group_interval: 1m, routes: [{matchers: ['team="other"'], group_wait: 1m}, {match: {instance: critical}, group_wait: 2m},
+  {match_re: {instance: warn.*}, routes: [{matchers: ['{alertname="Warning", instance!~"a|b"}'], group_interval: 10s}, {group_wait: 3m}]}, {group_wait: 4m}]}`
 	for name, test := range map[string]struct {
 		critical, warning []int64
 		config            string
@@ -49,6 +51,9 @@ func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 		"paged before the inhibitor":                 {[]int64{60, 180}, []int64{0, 90}, "", []string{"warning 500(0)..925(90)"}},
 		"before an inhibitor that goes on":           {[]int64{60}, []int64{0, 45}, "", []string{"warning 500(0)..810(45)"}},
 		"past the end of the inhibitor":              {[]int64{0, 300}, []int64{255, 360}, "", []string{"warning 500(255)..860(360)"}},
+		"between two inhibitors":                     {[]int64{0, 45, 120, 180}, []int64{60, 105}, "", []string{"warning 500(60)..865(105)"}},
+		"before the inhibitor on its own route":      {[]int64{15, 120}, []int64{0, 60}, otherRoutes, []string{"warning 500(0)..665(60)"}},
+		"across a short pause of the inhibitor":      {[]int64{0, 60, 75, 120}, []int64{15, 105}, "", nil},
 		"within the inhibitor":                       {[]int64{0, 120}, []int64{30, 90}, "", nil},
 		"inhibited within group_wait":                {[]int64{15, 120}, []int64{0, 90}, "", nil},
 		"within an inhibitor that goes on":           {[]int64{0}, []int64{30, 90}, "", nil},
@@ -70,4 +75,53 @@ func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPromptFiringOutlastsALateInhibitorThatHasEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		endSeconds int64
+		expected   []string
+	}{
+		"long enough to page": {555, []string{"warning 510..555", "warning 510..1045(555)"}},
+		"too short to page":   {525, []string{"warning 510..525"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, "Critical", "Warning")
+			f.rules[0].toggleAlert("critical", 0, 240)
+			f.seconds.Store(500)
+			f.Dispatch()
+			f.waitForDelivery(0)
+			f.rules[1].toggleAlert("warning", 510)
+			f.seconds.Store(515)
+			f.Dispatch()
+			f.waitForDelivery(0)
+			f.alertmanagers[0].listWarningAsInhibited("")
+			f.seconds.Store(test.endSeconds)
+			require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
+			f.rules[1].toggleAlert("warning", test.endSeconds)
+			f.rules[0].outbox.ScheduleResend(f.config.GetClock().Add(ResendInterval))
+			f.rules[1].outbox.ScheduleResend(f.config.GetClock().Add(ResendInterval))
+			require.Equal(t, test.expected, f.dispatchAt(test.endSeconds))
+		})
+	}
+}
+
+// This is an expected failure: the warning should be sent again, with the end 1045(555).
+func TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode(t *testing.T) {
+	other, f := newFixture(t, 1, "Critical"), newFixture(t, 1, "Warning")
+	other.rules[0].toggleAlert("critical", 0, 240)
+	other.seconds.Store(500)
+	other.Dispatch()
+	other.waitForDelivery(0)
+	f.rules[0].toggleAlert("warning", 510)
+	f.seconds.Store(515)
+	f.Dispatch()
+	f.waitForDelivery(0)
+	f.alertmanagers[0].received = append(f.alertmanagers[0].takeReceived(), other.alertmanagers[0].takeReceived()...)
+	f.alertmanagers[0].listWarningAsInhibited("")
+	f.seconds.Store(555)
+	require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
+	f.rules[0].toggleAlert("warning", 555)
+	f.rules[0].outbox.ScheduleResend(f.config.GetClock().Add(ResendInterval))
+	require.Equal(t, []string{"warning 510..555"}, f.dispatchAt(555), "if the bug is fixed, expect the extension")
 }

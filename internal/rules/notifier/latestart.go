@@ -2,6 +2,7 @@ package notifier
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,6 +21,9 @@ const (
 	EndsAtAnnotation   = "panedb_ends_at"
 	// FirstStartsAtAnnotation holds the true start of the first of several late firings that Alertmanager has as one.
 	FirstStartsAtAnnotation = "panedb_first_starts_at"
+	// PausesAnnotation holds the last maxPauses times between those firings, each as "END/START", with spaces between them.
+	PausesAnnotation = "panedb_pauses"
+	maxPauses        = 16
 
 	// defaultMaxStartDelay leaves 5 s of Alertmanager's default group_wait for the starts of other nodes.
 	defaultMaxStartDelay = 25 * time.Second
@@ -38,6 +42,9 @@ type TimeShift struct {
 	HasEnded bool
 	// firstTrueStart is that of the first late firing that the last one continues in Alertmanager. It is not saved, and then 0.
 	firstTrueStart int64
+	// lastTrueEnd is that of the last late firing, and pauses the value of PausesAnnotation. They are not saved either.
+	lastTrueEnd int64
+	pauses      string
 }
 
 // firingTimes is the times of a notification in Unix milliseconds. endsAt is 0 while the alert fires.
@@ -51,10 +58,13 @@ func (s TimeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) Ti
 	s.HasEnded = trueTimes.endsAt != 0
 	switch {
 	case s.HasEnded && s.StartsAt != 0:
-		s.FiringUntil = max(s.FiringUntil, s.StartsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration))
+		s.FiringUntil, s.lastTrueEnd = max(s.FiringUntil, s.StartsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration)), trueTimes.endsAt
 	case !s.HasEnded && s.StartsAt == 0 && now-trueTimes.startsAt > maxStartDelay:
 		if s.StartsAt = now; s.FiringUntil <= now {
-			s.firstTrueStart = trueTimes.startsAt
+			s.firstTrueStart, s.pauses = trueTimes.startsAt, ""
+		} else if s.lastTrueEnd != 0 && s.lastTrueEnd < trueTimes.startsAt {
+			pauses := append(strings.Fields(s.pauses), formatTime(s.lastTrueEnd)+"/"+formatTime(trueTimes.startsAt))
+			s.pauses = strings.Join(pauses[max(0, len(pauses)-maxPauses):], " ")
 		}
 	case s.StartsAt == 0 && s.FiringUntil <= now:
 		return TimeShift{}
@@ -80,15 +90,22 @@ func (s TimeShift) addTrueTimes(annotations labels.Labels, trueTimes, posted fir
 	}
 	texts := annotations.Map() // A labels.Builder would drop the empty ones.
 	if posted.startsAt != trueTimes.startsAt {
-		texts[StartsAtAnnotation] = time.UnixMilli(trueTimes.startsAt).UTC().Format(time.RFC3339Nano)
+		texts[StartsAtAnnotation] = formatTime(trueTimes.startsAt)
 	}
 	if s.firstTrueStart != 0 && s.firstTrueStart < trueTimes.startsAt {
-		texts[FirstStartsAtAnnotation] = time.UnixMilli(s.firstTrueStart).UTC().Format(time.RFC3339Nano)
+		texts[FirstStartsAtAnnotation] = formatTime(s.firstTrueStart)
+		if s.pauses != "" {
+			texts[PausesAnnotation] = s.pauses
+		}
 	}
 	if posted.endsAt != trueTimes.endsAt {
-		texts[EndsAtAnnotation] = time.UnixMilli(trueTimes.endsAt).UTC().Format(time.RFC3339Nano)
+		texts[EndsAtAnnotation] = formatTime(trueTimes.endsAt)
 	}
 	return labels.FromMap(texts)
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
 }
 
 // recordShift follows the acknowledgment of a change. The first Alertmanager decides its shift for all, so that

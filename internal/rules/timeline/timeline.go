@@ -165,8 +165,15 @@ func (t *Timeline[L]) GetContradictedTime() int64 { return t.contradictedThrough
 
 // ListActivePoint returns the point of an alert, if that is confirmed as active at a step. Its Previous is its State.
 func (t *Timeline[L]) ListActivePoint(key serieskey.Hash, time int64) []Point[L] {
-	alert := t.byKey[key]
-	if alert == nil || time > alert.ConfirmedThrough || t.FindStepTime(time) < time {
+	if alert := t.byKey[key]; alert == nil || time > alert.ConfirmedThrough || t.FindStepTime(time) < time {
+		return nil
+	}
+	return t.ListLastActivePoint(key, time)
+}
+
+// ListLastActivePoint is ListActivePoint for any time, with the status of the last confirmed step through it.
+func (t *Timeline[L]) ListLastActivePoint(key serieskey.Hash, time int64) []Point[L] {
+	if alert := t.byKey[key]; alert == nil {
 		return nil
 	} else if phase := alert.Phases[findPhase(alert.Phases, time)]; phase.Since <= time && phase.State != Inactive {
 		return []Point[L]{{alert.Row, time, phase.ActiveAt, Transition{phase.State, phase.State}}}
