@@ -143,3 +143,25 @@ func TestReloadKeepsTheRulesOfAMissingDirectory(t *testing.T) {
 	require.ErrorIs(t, node.Reload(t.Context()), ruleset.ErrInvalidRules)
 	require.Len(t, node.GetRuleSet().CurrentRules, 1)
 }
+
+func TestFilesOfNewNodesReplaceRulesThatNoMemberHas(t *testing.T) {
+	f, restartedDirectory := rulestest.NewFixture(t, rulestest.FormatAlertRules("first")), t.TempDir()
+	reloaded := startNode(f)
+	startNodeWith(f, restartedDirectory, f.Path)
+	reloaded.ReloadRules(rulestest.FormatAlertRules("second"))
+	f.WriteRules(rulestest.FormatAlertRules("first"))
+	added, restarted := startNode(f), startNodeWith(f, restartedDirectory, f.Path)
+	members := added.Member.Map().Nodes
+	getRunningQuery := func() string {
+		for _, node := range []*rulestest.Node{restarted, added} {
+			node.Member.Map().Nodes = members
+			require.NoError(t, node.Loader.PublishCommonFiles(t.Context()))
+		}
+		return added.GetRuleSet().CurrentRules[0].Query
+	}
+	require.Equal(t, "second", getRunningQuery())
+	delete(members, reloaded.Member.LocalNode())
+	require.Equal(t, "second", getRunningQuery(), "a member has had its files since before the reload")
+	delete(members, restarted.Member.LocalNode())
+	require.Equal(t, "first", getRunningQuery())
+}

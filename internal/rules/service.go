@@ -109,7 +109,7 @@ func (s *Service) Start() {
 
 // StartLoader publishes the rule files, and reloads them for each signal from reloads.
 func (s *Service) StartLoader(reloads <-chan os.Signal) {
-	s.StartLoops(s.publishAtStart, s.loader.RunFlagPublisher, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
+	s.StartLoops(s.publishAtStart, s.loader.RunFlagPublisher, s.loader.RunCommonFilesPublisher, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 }
 
 // UpdateNamespaces is ruleset.Loader.UpdateNamespaces.

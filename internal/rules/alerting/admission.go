@@ -63,6 +63,7 @@ func (s *Service) trimEndedAlerts(states []*alertRule) {
 		state.mutex.Lock()
 		if weights.IsExceededBy(state.sizes.endedWeight) {
 			state.timeline.ForgetEndedAlerts(state.evaluatedAt)
+			state.forgottenThrough = state.evaluatedAt
 			state.measureSizes()
 			state.isUnsaved = true
 		}

@@ -419,7 +419,7 @@ func BenchmarkStep(b *testing.B) {
 		run.evaluateRule(b.Context(), &ruleRead{state: state, newSteps: result.Steps, segments: []segmentRead{read}})
 		require.Equal(b, 60_000, state.sizes.alertCount)
 	}
-	node.publications.addWatermark(startTime, time.Now())
+	node.publications.addEpoch(topology.Epoch{Watermark: startTime}, time.Now())
 	for applyPane(); b.Loop(); {
 		applyPane()
 	}

@@ -167,9 +167,19 @@ func (a *application) addRows(time int64, admitsNewAlerts bool) {
 	for _, observed := range a.observations {
 		if observed.alert != nil {
 			a.state.timeline.AddAlertRow(observed.alert, time, observed.Row, observed.Sample)
-		} else if admitsNewAlerts || a.state.timeline.GetAlert(observed.Key) != nil {
+		} else if isKnown := a.state.timeline.GetAlert(observed.Key) != nil; !isKnown && time <= a.state.forgottenThrough {
+			a.reportForgottenAlerts(time)
+		} else if admitsNewAlerts || isKnown {
 			a.state.timeline.AddRow(time, observed.Row, observed.Sample)
 		}
+	}
+}
+
+// reportForgottenAlerts follows a row of a step at which no alert can start any more, because trimEndedAlerts has run since.
+func (a *application) reportForgottenAlerts(time int64) {
+	if a.correctionErr == nil {
+		a.correctionErr = errAlertLimit.Errorf("late samples can start an alert at %s, which is not notified: the rule has forgotten its ended alerts, "+
+			"because this node had over %d of them; raise --memory-limit", formatTime(time), 2*a.alertBudget)
 	}
 }
 

@@ -20,20 +20,20 @@ type publicationLog struct {
 }
 
 type publication struct {
-	watermark  int64
+	topology.Epoch
 	receivedAt time.Time
 }
 
 // runPublicationLog records the publications that arrive while the evaluator is busy.
 func (s *Service) runPublicationLog(ctx context.Context) {
-	s.VisitEpochs(ctx, func(published topology.Published) { s.publications.addWatermark(published.Watermark, s.GetClock()) })
+	s.VisitEpochs(ctx, func(published topology.Published) { s.publications.addEpoch(published.Epoch, s.GetClock()) })
 }
 
-func (l *publicationLog) addWatermark(watermark int64, now time.Time) {
+func (l *publicationLog) addEpoch(epoch topology.Epoch, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if count := len(l.publications); count == 0 || l.publications[count-1].watermark < watermark {
-		l.publications = append(l.publications[max(0, count+1-maxPublications):], publication{watermark, now})
+	if count := len(l.publications); count == 0 || l.publications[count-1].Watermark < epoch.Watermark {
+		l.publications = append(l.publications[max(0, count+1-maxPublications):], publication{epoch, now})
 	}
 }
 
@@ -44,20 +44,20 @@ func (l *publicationLog) findReceiveTime(eventTime int64) (receivedAt time.Time,
 	if len(l.publications) == 0 {
 		return time.Time{}, false
 	}
-	index, _ := slices.BinarySearchFunc(l.publications, eventTime, func(p publication, eventTime int64) int { return cmp.Compare(p.watermark, eventTime) })
+	index, _ := slices.BinarySearchFunc(l.publications, eventTime, func(p publication, eventTime int64) int { return cmp.Compare(p.Watermark, eventTime) })
 	return l.publications[min(index, len(l.publications)-1)].receivedAt, index < len(l.publications)
 }
 
-// getWatermarkAt returns a watermark that this node had received by a time, or 0.
-func (l *publicationLog) getWatermarkAt(clock time.Time) int64 {
+// getEpochAt returns an epoch that this node had received by a time, or the zero value.
+func (l *publicationLog) getEpochAt(clock time.Time) topology.Epoch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, received := range slices.Backward(l.publications) {
 		if !received.receivedAt.After(clock) {
-			return received.watermark
+			return received.Epoch
 		}
 	}
-	return 0
+	return topology.Epoch{}
 }
 
 // getDueTime returns when a step of a rule became due on this node.

@@ -376,6 +376,11 @@ func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
 	}
 	f.AdvanceClock(notifier.ResendInterval)
 	require.Contains(t, describeSent(node.dispatch()), "a from 28 to 29")
+
+	f.Write("load", "late", startTime+5*pane, 99)
+	f.Write("load", "late", startTime+6*pane, 0)
+	node.RunLoads(30, 32)
+	require.Contains(t, node.getEvaluation("High").LastError, "the rule has forgotten its ended alerts")
 }
 
 func TestOwnAlertLinksToTheListOfRules(t *testing.T) {

@@ -69,7 +69,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
 	e.start = e.GetClock()
-	e.publications.addWatermark(published.Watermark, e.start)
+	e.publications.addEpoch(published.Epoch, e.start)
 	e.progress.observeWatermark(published.Watermark, e.start)
 	if published.Number > e.published.Number {
 		e.published = published

@@ -32,7 +32,7 @@ func (e *evaluator) getFinalAlertsTime(state *alertRule) int64 {
 			through = min(through, getSettledTime(writtenThrough+rule.QueryOffset.Milliseconds())-rule.Lookahead)
 		}
 	}
-	return max(through, getSettledTime(e.publications.getWatermarkAt(e.GetClock().Add(-maxSettlingDelay))))
+	return max(through, getSettledTime(e.publications.getEpochAt(e.GetClock().Add(-maxSettlingDelay)).Watermark))
 }
 
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
@@ -145,7 +145,7 @@ func (e *evaluator) waitForSavedState(ctx context.Context) error {
 	if err == nil {
 		e.published, e.hasNewState = published, false
 		e.outputQueue.observeWatermark(published.Watermark)
-		e.publications.addWatermark(published.Watermark, e.GetClock())
+		e.publications.addEpoch(published.Epoch, e.GetClock())
 		e.progress.observeWatermark(published.Watermark, e.GetClock())
 	}
 	return err

@@ -80,7 +80,7 @@ func TestRuleThatDoesNotAdvanceIsReported(t *testing.T) {
 	skipSteps := func(first, last int64) {
 		for step := first; step <= last; step++ {
 			f.Publish(startTime + step*pane)
-			node.publications.addWatermark(startTime+step*pane, node.GetClock())
+			node.publications.addEpoch(topology.Epoch{Watermark: startTime + step*pane}, node.GetClock())
 			node.progress.observeWatermark(startTime+step*pane, node.GetClock())
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/condition"
+	"panedb/internal/rules/waiting"
 )
 
 // maxReplaySteps bounds the steps of a previous evaluator that one batch reads. It covers the default lateness window.
@@ -53,7 +55,7 @@ func (r *alertRule) planRead(due *segment, newSteps matrix.Steps, replayLimit in
 		isHistory := steps.Time(heldCount) <= next.definition.GetHistoryEnd()
 		planned.segments = append(planned.segments, segmentRead{segment: next, request: condition.Request{
 			Rule: next.definition, Steps: steps, HeldCount: heldCount, HeldEpoch: next.epoch, FailedTimes: r.timeline.ListFailedTimes(next.After, next.readThrough),
-			MaxRows: admitted.findMaxCount(r, steps.End()), MayBeLarge: isHistory || r.rowCount < 0 || r.rowCount > r.sizes.alertCount && r.health.Err != nil,
+			NeedsPreviousValues: r.sizes.alertCount > 0, MaxRows: admitted.findMaxCount(r, steps.End()), MayBeLarge: isHistory || r.rowCount < 0 || r.rowCount > r.sizes.alertCount && r.health.Err != nil,
 		}})
 	}
 	return planned
@@ -99,7 +101,7 @@ func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 		hasNoAlerts := read.state.getSizes().alertCount == 0
 		for i, next := range read.segments {
 			targets, requests = append(targets, &read.segments[i]), append(requests, next.request)
-			inputRequests = append(inputRequests, condition.InputRequest{Rule: next.definition, HasNoAlerts: hasNoAlerts})
+			inputRequests = append(inputRequests, r.newInputRequest(next, hasNoAlerts))
 		}
 	}
 	var inputs sync.WaitGroup
@@ -115,12 +117,21 @@ func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 		hasRows := slices.ContainsFunc(read.segments, func(next segmentRead) bool { return next.rows.HasRows() })
 		for i, next := range read.segments {
 			if hasRows && next.overdue.OmitsLookups {
-				targets, inputRequests = append(targets, &read.segments[i]), append(inputRequests, condition.InputRequest{Rule: next.definition})
+				targets, inputRequests = append(targets, &read.segments[i]), append(inputRequests, r.newInputRequest(next, false))
 			}
 		}
 	}
 	r.readInputs(ctx, targets, inputRequests)
 	r.readCertainRows(ctx, reads)
+}
+
+// newInputRequest asks, for a segment without any step so far, which gaps have had no sample for a whole timeout.
+func (r *groupRun) newInputRequest(read segmentRead, hasNoAlerts bool) condition.InputRequest {
+	request := condition.InputRequest{Rule: read.definition, HasNoAlerts: hasNoAlerts}
+	if read.readThrough <= read.After {
+		request.QuietSince = r.publications.getEpochAt(r.start.Add(-waiting.Timeout * time.Millisecond))
+	}
+	return request
 }
 
 // readInputs takes requests that are parallel to targets.

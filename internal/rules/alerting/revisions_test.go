@@ -193,3 +193,36 @@ func TestReloadRemovesOldRevisions(t *testing.T) {
 	expected := []ruleset.Revision{{ReplacedAt: startTime + pane, Expression: "load > 1", LaterRules: []string{}}, {ReplacedAt: startTime + topology.MaxLateness + ruleset.MaxReplacementDelay, Expression: "load > 3", LaterRules: []string{}}}
 	require.Equal(t, expected, node.GetRuleSet().Rules[0].Revisions)
 }
+
+func TestLateSampleThatShortensAConditionRestoresItsLastValue(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: Queue, expr: 'length and on (instance) stalled == 1', keep_firing_for: 10m}]}]`)
+	node := startNode(f)
+	f.Write("stalled", "a", startTime, 1)
+	for step := range int64(6) {
+		f.Write("length", "a", startTime+step*pane, float64(step))
+		node.Advance(startTime + step*pane)
+	}
+	f.Write("stalled", "a", startTime+3*pane, 0)
+	f.Write("stalled", "a", startTime+6*pane, 0)
+	f.Write("length", "a", startTime+6*pane, 6)
+	node.Advance(startTime + 6*pane)
+	alerts := node.listAlerts()
+	require.Len(t, alerts, 1)
+	require.Equal(t, []any{"2e+00", startTime + 3*pane}, []any{alerts[0].Value, alerts[0].KeepFiringSince.UnixMilli()})
+}
+
+func TestDeferredStartHasTheValueOfItsStep(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1},
+		{alert: Busy, expr: 'busy > 1 unless on (instance) ALERTS{alertname="High"}', annotations: {value: '{{ $value }}'}}]}]`)
+	node := startNode(f)
+	f.Write("load", "other", startTime, 0)
+	node.Advance(startTime)
+	node.Advance(startTime + 9*pane)
+	for step := int64(5); step <= 10; step++ {
+		f.Write("busy", "a", startTime+step*pane, float64(step))
+	}
+	node.Advance(startTime + 10*pane)
+	sent := node.dispatch()
+	require.Equal(t, "a from 5", describeSent(sent)[0])
+	require.Equal(t, "5", sent[0].Annotations.Get("value"))
+}

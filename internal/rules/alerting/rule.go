@@ -39,6 +39,8 @@ type alertRule struct {
 	finalThrough int64
 	// skippedThrough is the last step that was too old to evaluate.
 	skippedThrough int64
+	// forgottenThrough is the last step at which this node has dropped the ended alerts.
+	forgottenThrough int64
 	// delayedThrough is the last step that has waited for another rule or for a backlog.
 	delayedThrough int64
 	// readEpoch is that of the last batch with the rule. One before minEpoch lacks samples that the saved state reflects.

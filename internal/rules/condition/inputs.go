@@ -1,6 +1,7 @@
 package condition
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -31,6 +32,8 @@ type InputRequest struct {
 	Rule *ruleset.Rule
 	// HasNoAlerts saves the lookups of joined labels, unless another rule reads its ALERTS. Those cost as much as the rule.
 	HasNoAlerts bool
+	// QuietSince, unless it is the zero value, asks for Input.QuietGaps.
+	QuietSince topology.Epoch
 }
 
 // Input is the incomplete series of one selector, within the lateness window.
@@ -53,6 +56,8 @@ type Input struct {
 	// Groups holds the groups with a gap or an end. A row depends only on the group with its GetGroupKey.
 	Groups      map[uint64]*Group
 	GetGroupKey func(row labels.Labels) uint64
+	// QuietGaps is nil unless it was requested, and could be read.
+	QuietGaps *QuietGaps
 	// Unjoined is nil unless Groups follows from lookups. It is the Input of a request that omits those.
 	Unjoined *Input
 }
@@ -76,19 +81,26 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 	omitsLookups := func(request InputRequest, member *grouping) bool {
 		return member.unjoined != nil && request.HasNoAlerts && !current.isPrerequisite[request.Rule.RuleID]
 	}
+	addRead := func(member *grouping, request InputRequest) {
+		if reads[member] == nil {
+			reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
+		}
+		reads[member].quietSince = cmp.Or(reads[member].quietSince, request.QuietSince)
+	}
 	for _, request := range requests {
 		for _, member := range current.getCondition(request.Rule).iterateGroupings {
 			if member.unjoined != nil {
-				reads[member.unjoined] = &groupingRead{requested: member.unjoined, grouping: member.unjoined.getCoarsest()}
+				addRead(member.unjoined, request)
 			}
 			if !omitsLookups(request, member) {
-				reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
+				addRead(member, request)
 			}
 		}
 	}
 	if err := r.readGroups(ctx, published, slices.Collect(maps.Values(reads)), minEndTime); err != nil {
 		return slices.Repeat([]InputResult{{Err: err}}, len(requests))
 	}
+	r.readQuietGaps(ctx, published, reads)
 	results := make([]InputResult, len(requests))
 	for i, request := range requests {
 		for ages, member := range current.getCondition(request.Rule).iterateGroupings {
@@ -124,7 +136,7 @@ func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
 		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts, CanMissUnknownSeries: ages.canMissUnknownSeries(),
 		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
-		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
+		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey, QuietGaps: r.quietGaps,
 	}
 }
 
@@ -144,6 +156,8 @@ type groupingRead struct {
 	count      *countRequest
 	groups     map[uint64]*Group
 	isComplete bool
+	quietSince topology.Epoch
+	quietGaps  *QuietGaps
 }
 
 // gapBatch is the requests of some reads. Those of one source share a request, and if they can a report.

@@ -119,15 +119,22 @@ type changeClass struct {
 func (c *preparedCondition) planRevisions(request *Request, published topology.Published, changes map[changeKey]metricChanges) (revisions []revision) {
 	held, whole := request.Steps.Slice(0, request.HeldCount), inputs.EmptyRange
 	heldTimes := inputs.TimeRange{MinTime: held.Start, MaxTime: held.End()}
+	getRevisedTimes := func(member selector, samples inputs.TimeRange) inputs.TimeRange {
+		times := member.getAffectedTimes(samples).Intersect(heldTimes)
+		if request.NeedsPreviousValues && times.SelectSteps(held).Count > 0 {
+			times.MinTime -= held.Interval
+		}
+		return times
+	}
 	classes := slices.Repeat([]changeClass{{times: inputs.EmptyRange}}, len(classAges))
 	for _, member := range c.selectors {
 		changed := changes[changeKey{request.HeldEpoch, member.metricName}]
 		// A negative offset or a fixed time reads samples that the held epoch did not show.
 		for _, samples := range []inputs.TimeRange{changed.all, {MinTime: request.HeldEpoch.Watermark + 1, MaxTime: published.Watermark}} {
-			whole = whole.Unite(member.getAffectedTimes(samples).Intersect(heldTimes))
+			whole = whole.Unite(getRevisedTimes(member, samples))
 		}
 		for _, change := range changed.byLabels.listMatches(member) {
-			if times := member.getAffectedTimes(change.value).Intersect(heldTimes); !times.IsEmpty() {
+			if times := getRevisedTimes(member, change.value); !times.IsEmpty() {
 				index, _ := slices.BinarySearch(classAges[:], request.HeldEpoch.Watermark-times.MinTime)
 				classes[index] = changeClass{classes[index].times.Unite(times), append(classes[index].series, change.labels)}
 			}

@@ -24,6 +24,8 @@ type Request struct {
 	FailedTimes []int64
 	// MaxRows, if positive, fails the steps at which a Patch would have more points, with a *TooManyRowsError.
 	MaxRows int
+	// NeedsPreviousValues revises the step before each changed one too. It is for a caller that keeps only the last value of a row.
+	NeedsPreviousValues bool
 	// MayBeLarge counts the rows inside the partitions first, so that too many are not gathered.
 	MayBeLarge bool
 }

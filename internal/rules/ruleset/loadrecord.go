@@ -21,24 +21,29 @@ type loadRecord struct {
 	FilesDigest string `json:"filesDigest"`
 	// Sequence orders the records of the node.
 	Sequence uint64 `json:"sequence"`
+	// RunningDigest is that of the rule set which the node's first load has left in place, if that differs. It needs topology.ClusterVersion7.
+	RunningDigest string `json:"runningDigest,omitempty"`
 }
 
 func (l *Loader) hasReplicatedRecords() bool {
 	return l.store.documents.Map().ClusterVersion >= topology.ClusterVersion3
 }
 
-func (l *Loader) getRecordKey() string {
-	return loadRecordKeyPrefix + strconv.Itoa(int(l.store.documents.LocalNode()))
+func getRecordKey(node topology.NodeID) string { return loadRecordKeyPrefix + strconv.Itoa(int(node)) }
+
+// readLoadRecord returns the zero record if the cluster has none of a node. encoded is the document of the node.
+func (l *Loader) readLoadRecord(node topology.NodeID, current *Set) (last loadRecord, encoded []byte) {
+	encoded, _ = l.store.documents.GetDocument(getRecordKey(node))
+	_ = json.Unmarshal(encoded, &last) // It stays zero if there is no document.
+	if committed := current.Loads[node]; committed.Sequence > last.Sequence {
+		last = committed
+	}
+	return last, encoded
 }
 
 // findLastLoad returns false if this node has never loaded rules. encoded is the document of the node.
 func (l *Loader) findLastLoad(current *Set) (last loadRecord, encoded []byte, found bool) {
-	encoded, _ = l.store.documents.GetDocument(l.getRecordKey())
-	_ = json.Unmarshal(encoded, &last) // It stays zero if there is no document.
-	if committed := current.Loads[l.store.documents.LocalNode()]; committed.Sequence > last.Sequence {
-		last = committed
-	}
-	if last.Sequence > 0 {
+	if last, encoded = l.readLoadRecord(l.store.documents.LocalNode(), current); last.Sequence > 0 {
 		return last, encoded, true
 	}
 	last, found = l.readDigestFiles()
@@ -48,7 +53,7 @@ func (l *Loader) findLastLoad(current *Set) (last loadRecord, encoded []byte, fo
 // newLoadRecord returns the record that follows this node's last one.
 func (l *Loader) newLoadRecord(loaded *Document, current *Set) loadRecord {
 	last, _, _ := l.findLastLoad(current)
-	return loadRecord{loaded.Digest, loaded.getFilesDigest(), last.Sequence + 1}
+	return loadRecord{Digest: loaded.Digest, FilesDigest: loaded.getFilesDigest(), Sequence: last.Sequence + 1}
 }
 
 // listLoads returns the Loads of the rule set that replaces current. It omits the nodes that have left the cluster.
@@ -73,12 +78,16 @@ func (l *Loader) recordLoad(ctx context.Context, loaded *Document) error {
 	}
 	for {
 		current := l.store.GetRuleSet()
-		last, previous, _ := l.findLastLoad(current)
+		last, previous, found := l.findLastLoad(current)
 		if last.Sequence > 0 && last.Digest == loaded.Digest {
 			return nil
 		}
-		encoded, _ := json.Marshal(l.newLoadRecord(loaded, current)) // Strings and integers always marshal.
-		if isReplaced, err := l.store.documents.ReplaceDocument(ctx, l.getRecordKey(), previous, encoded); err != nil || isReplaced {
+		next := l.newLoadRecord(loaded, current)
+		if !found && loaded.Digest != current.Digest && l.store.documents.Map().ClusterVersion >= topology.ClusterVersion7 {
+			next.RunningDigest = current.Digest
+		}
+		encoded, _ := json.Marshal(next) // Strings and integers always marshal.
+		if isReplaced, err := l.store.documents.ReplaceDocument(ctx, getRecordKey(l.store.documents.LocalNode()), previous, encoded); err != nil || isReplaced {
 			return err
 		} else if _, err := l.store.documents.SyncDocuments(ctx); err != nil {
 			return err

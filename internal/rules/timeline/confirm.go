@@ -81,15 +81,17 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait, verif
 	return effects
 }
 
-// compact drops what only settled steps need, and the samples of confirmed steps.
+// compact drops what only settled steps need, and the samples of confirmed and notified steps.
 func (a *Alert[L]) compact(settledTime int64) {
+	notifiedThrough := a.ConfirmedThrough
 	if a.IsDeferred() {
-		settledTime = min(settledTime, a.Notified.DeferredFrom-1)
+		notifiedThrough = a.Notified.DeferredFrom - 1
+		settledTime = min(settledTime, notifiedThrough)
 	}
 	a.Phases = slices.Delete(a.Phases, 0, findPhase(a.Phases, settledTime))
 	count := 0
 	for _, next := range a.Runs {
-		if count > 0 && next.Through <= a.ConfirmedThrough && next.Through <= a.changedAfter && a.Runs[count-1].precedes(&next) {
+		if count > 0 && next.Through <= min(a.ConfirmedThrough, a.changedAfter, notifiedThrough) && a.Runs[count-1].precedes(&next) {
 			next.After = a.Runs[count-1].After
 			a.Runs[count-1] = next
 		} else if next.Through > settledTime {

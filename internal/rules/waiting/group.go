@@ -45,6 +45,8 @@ func holdsInactiveAlert(wait timeline.Wait) bool {
 type groupUpdate struct {
 	*Moment
 	input *condition.Input
+	// groupKey is that of the present group.
+	groupKey uint64
 	// lastWatermark is 0 in the first update.
 	lastWatermark int64
 	resumed       Progress
@@ -124,7 +126,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 		case found && previous[index].faultEnd != 0:
 			next.progressAt, next.faultEnd = u.Now, previous[index].faultEnd
 		case u.lastWatermark == 0:
-			next.progressAt, next.faultEnd = u.resumeTimer(next.Due, timestamp), u.Faults.delaying.findSpan(timestamp).end
+			next.progressAt, next.faultEnd = u.resumeTimer(next.Gap), u.Faults.delaying.findSpan(timestamp).end
 		case timestamp > u.lastWatermark:
 			next.progressAt, next.faultEnd = u.Now-topology.PaneWidth, u.Faults.delaying.findSpan(timestamp).end
 			next.progressAt = max(next.progressAt, min(timestamp, u.Now))
@@ -177,12 +179,14 @@ func (g *group) countOverdue(stepTime, windowAge int64) (count int) {
 }
 
 // resumeTimer returns the progressAt of a gap that the Tracker sees in its first update.
-func (u *groupUpdate) resumeTimer(due, timestamp int64) int64 {
-	index, found := u.resumed.findTimer(due)
-	if found {
+func (u *groupUpdate) resumeTimer(next condition.Gap) int64 {
+	switch index, found := u.resumed.findTimer(next.Due); {
+	case u.input.QuietGaps.HasGap(u.groupKey, next):
+		return u.Now - Timeout
+	case found:
 		return u.resumed.Timers[index].ProgressAt
-	} else if due <= u.resumed.AwaitedAfter && !slices.ContainsFunc(u.resumed.Timers[:index], Timer.isRunning) {
-		return min(timestamp, u.Now)
+	case u.input.QuietGaps == nil && next.Due <= u.resumed.AwaitedAfter && !slices.ContainsFunc(u.resumed.Timers[:index], Timer.isRunning):
+		return min(next.Due-u.input.MinAge, u.Now)
 	}
 	return u.Now
 }

@@ -131,6 +131,7 @@ func (e *trackerEntry) update(update groupUpdate, unjoined *grouping) *grouping 
 		previous, update.inherited = nil, unjoined.listTimers()
 	}
 	for key, listed := range update.input.Groups {
+		update.groupKey = key
 		next.groups[key] = update.trackGroup(listed, previous[key])
 	}
 	if next.progress = measureProgress(next.groups, update.Now); next.epoch.Number > e.newest.epoch.Number {
