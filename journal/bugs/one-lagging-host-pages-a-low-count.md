@@ -22,6 +22,10 @@
 | No tolerance at all | The `ALERTS` of a firing aggregate, and every reader of an inactive one, would be as late as the slowest host |
 | Hold each step that is not certain | A rising count is uncertain at its first step, which would delay the certain ones after it |
 
-- **Tests:** `internal/rules/alerting/testdata/fleets.txt`; `TestNoSampleOfTheIncompleteInstancesRemovesACertainRow`, against Prometheus's engine.
+- **Three bugs of that fix, which random histories found before its release:**
+  - A recomputation waited as a whole, and ignored all waits once its first step was about to settle. A failover recomputes the whole window, so it sent the uncertain starts. The first step whose status changes counts now, for every kind of wait, and an uncertain start is left out while the rest is applied.
+  - A start within a notified firing was exempt. But late samples can split that firing, and the second part paged.
+  - During a fault, a certain firing was confirmed only through its first step. A correction of that step ended it, and it started again.
+- **Tests:** `internal/rules/alerting/testdata/fleets.txt`; `TestOneSlowHostOfALargeGroupAddsAndHidesNoFiring`; `TestNoSampleOfTheIncompleteInstancesRemovesACertainRow`, against Prometheus's engine.
 - **Cost:** An aggregate of the last row pages as late as its slowest input: up to 90 s after a lost scrape, and by the lag of a host that is behind. A large fleet always has both, so its fleet-wide error ratio no longer pages within seconds. A matcher that leaves out the senders which are known to lag avoids the second. A held start of the other rows costs one more query, of at most 5 s, in each batch without a new step. Neither was measured at full size.
 - **What remains:** A reader with `unless ALERTS` does not wait for up to 2% of the inputs of an inactive aggregate, so it can page before their samples reveal that firing. Waiting would delay each of its pages by the slowest host, also where that cannot start the aggregate, and telling the two apart takes the second query at every step. `known.txt` has the expected failure.

@@ -104,8 +104,7 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 			if !hasInhibitorEnded { // The next check follows it further.
 				inhibitedUntil = now + DispatchInterval.Milliseconds()
 			}
-			// The start of a prompt inhibitor can precede its arrival by the delay that makes a start late.
-			hasPaged := inhibitor.StartsAt.UnixMilli() >= firing.startsAt+max(timing.maxWait, defaultMaxStartDelay.Milliseconds())
+			hasPaged := inhibitor.StartsAt.UnixMilli() >= timing.getLastInhibitingStart(firing.startsAt)
 			if duration := timing.getUninhibitedDuration(firing.trueTimes, inhibitor.listTrueFirings(), now); duration > 0 && !hasPaged && (firing.isLate || hasInhibitorEnded) {
 				firing.extend(inhibitedUntil + duration)
 			}
@@ -137,11 +136,17 @@ func parseTime(text string, fallback int64) int64 {
 	return fallback
 }
 
+// getLastInhibitingStart returns the time before which an inhibitor can precede the first flush of a firing, on any of its routes.
+// The start of an inhibitor that is within the delay of a prompt start can do so too.
+func (t groupTiming) getLastInhibitingStart(startsAt int64) int64 {
+	return startsAt + max(t.maxWait, defaultMaxStartDelay.Milliseconds())
+}
+
 // getUninhibitedDuration returns how long a firing must outlast its inhibitor to page as it would have with the true times, or 0.
 func (t groupTiming) getUninhibitedDuration(firing firingTimes, inhibitors []firingTimes, now int64) int64 {
 	firstFlush := firing.startsAt + t.wait
 	index := slices.IndexFunc(inhibitors, func(inhibitor firingTimes) bool {
-		return inhibitor.startsAt < min(firing.endsAt, firing.startsAt+max(t.maxWait, 1)) && inhibitor.endsAt > firstFlush
+		return inhibitor.startsAt < min(firing.endsAt, t.getLastInhibitingStart(firing.startsAt)) && inhibitor.endsAt > firstFlush
 	})
 	// Its group has had the first flush, so it needs to last until the next.
 	flushDelay, endsAt := t.interval+DispatchInterval.Milliseconds(), min(firing.endsAt, now)

@@ -7,8 +7,17 @@ import "slices"
 
 // startsUncertainFiring reports that the step at a time starts a firing which the series of a WaitIfFiring can disprove.
 func (c *confirmation[L]) startsUncertainFiring(previous Status, time int64) bool {
-	return previous.State != Firing && slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.Kind == WaitIfFiring }) &&
+	return time > c.settledTime && previous.State != Firing && slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.Kind == WaitIfFiring }) &&
 		c.applyStep(previous, &c.listSteps(time-1, time)[0]).State == Firing && !c.findNextFiring(previous, time).isCertain
+}
+
+// precedesCertainFiring reports that wait does not hold a step. A firing is confirmed through its certain
+// steps, so that a correction of its first ones moves its start, and does not end it.
+func (c *confirmation[L]) precedesCertainFiring(wait Wait, previous Status, time int64) bool {
+	if len(wait.CertainTimes) == 0 || slices.Max(wait.CertainTimes) < time {
+		return false
+	}
+	return previous.State == Firing || c.findNextFiring(previous, time).isCertain
 }
 
 // nextFiring describes the first firing that the present rows give from some step on.
@@ -66,4 +75,9 @@ func (c *confirmation[L]) recordUncertainStart(previous Status, time int64) {
 type UncertainStart[L any] struct {
 	ChangingAlert[L]
 	ActiveAt int64
+}
+
+// isMovedStart reports that a start after the phases recomputed belongs to the firing written, because none of those overlaps that.
+func isMovedStart(written Status, recomputed []Phase) bool {
+	return written.State == Firing && !slices.ContainsFunc(recomputed[findPhase(recomputed, written.FiredAt):], func(phase Phase) bool { return phase.State == Firing })
 }

@@ -130,7 +130,7 @@ func (c *confirmation[L]) confirmSteps() {
 	alert, steps := c.alert, c.listSteps(c.alert.ConfirmedThrough, c.lastStepTime)
 	for i := range steps {
 		previous, time := alert.GetStatus(), steps[i].Time
-		if c.isHeld(previous, time) {
+		if c.isHeld(previous, time) || c.startsUncertainFiring(previous, time) {
 			c.recordHold(steps[i:])
 			c.recordUncertainStart(previous, time)
 			return
@@ -176,8 +176,8 @@ func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
 	}
 }
 
-// recomputeSteps replaces the phases of the changed steps. It leaves that to a later call while a
-// step whose status would change is held, unless the first changed step is about to be dropped.
+// recomputeSteps replaces the phases of the changed steps. It leaves that to a later call while a step whose status would
+// change is held, unless the first such step is about to be dropped. It omits an uncertain start until a later call.
 func (c *confirmation[L]) recomputeSteps() {
 	alert := c.alert
 	if alert.changedAfter == unchanged {
@@ -185,14 +185,25 @@ func (c *confirmation[L]) recomputeSteps() {
 	}
 	after := max(alert.changedAfter, alert.Phases[0].Since)
 	steps, first := c.listSteps(after, alert.ConfirmedThrough), findPhase(alert.Phases, after)
-	phases := slices.Clone(alert.Phases[:first+1])
+	phases, omittedAfter := slices.Clone(alert.Phases[:first+1]), int64(unchanged)
+	var firstChange *stepState
 	for i := range steps {
 		previous, time := phases[len(phases)-1].Status, steps[i].Time
-		next := c.applyStep(previous, &steps[i])
-		if next != alert.Phases[findPhase(alert.Phases, time)].Status && steps[0].Time > c.settledTime && c.isHeld(previous, time) {
-			c.countHold(steps[0].Time)
-			c.recordUncertainStart(previous, time)
-			return
+		next, written := c.applyStep(previous, &steps[i]), alert.Phases[findPhase(alert.Phases, time)].Status
+		if c.startsUncertainFiring(previous, time) && !isMovedStart(written, phases) {
+			if omittedAfter == unchanged {
+				c.countHold(time)
+				c.recordUncertainStart(previous, time)
+			}
+			next, omittedAfter = previous, min(omittedAfter, steps[i].after)
+		}
+		if next != written {
+			if firstChange = cmp.Or(firstChange, &steps[i]); firstChange.Time > c.settledTime && c.isHeld(previous, time) {
+				c.countHold(firstChange.Time)
+				c.recordUncertainStart(previous, time)
+				alert.changedAfter = min(firstChange.after, omittedAfter)
+				return
+			}
 		}
 		phases = appendPhase(phases, time, next)
 	}
@@ -200,7 +211,7 @@ func (c *confirmation[L]) recomputeSteps() {
 		c.prepareChange(steps[0].Time)
 		c.correctPoints(steps, phases)
 	}
-	alert.Observation, alert.Phases, alert.changedAfter = alert.findObservation(alert.ConfirmedThrough), phases, unchanged
+	alert.Observation, alert.Phases, alert.changedAfter = alert.findObservation(alert.ConfirmedThrough), phases, omittedAfter
 }
 
 // correctPoints adds the points at which phases differs from the alert's.

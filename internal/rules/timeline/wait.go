@@ -44,9 +44,9 @@ func (w Wait) HasStep(time int64) bool { return w.From <= time && time <= w.Thro
 
 // isHeld reports whether the alert must keep the status previous until the overdue inputs of a step arrive.
 func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
-	return time > c.settledTime && (slices.ContainsFunc(c.waits, func(wait Wait) bool {
-		return c.isHeldBy(wait, previous, time) && (len(wait.CertainTimes) == 0 || previous.State == Firing || !c.findNextFiring(previous, time).isCertain)
-	}) || c.startsUncertainFiring(previous, time))
+	return time > c.settledTime && slices.ContainsFunc(c.waits, func(wait Wait) bool {
+		return c.isHeldBy(wait, previous, time) && !c.precedesCertainFiring(wait, previous, time)
+	})
 }
 
 // isHeldBy ignores Wait.CertainTimes, and is false for WaitIfFiring.
