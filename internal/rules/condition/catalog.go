@@ -19,7 +19,7 @@ import (
 const (
 	// maxSourceSelectors is the most selectors of one metric that are tracked in place of all its series.
 	maxSourceSelectors = 64
-	// The interval of a series is found if it has two samples within twice its longest window, and within these milliseconds.
+	// The interval of a series is found if it has two samples within twice its longest window and absentFor, and within these milliseconds.
 	minHistory, maxHistory = 30 * 60_000, 6 * 3600_000
 )
 
@@ -106,7 +106,7 @@ func newSource(selectors []selector) *trackedSource {
 			})...)
 		}
 		byText[formatMatchers(matchers)] = matchers
-		source.History, source.IsRecorded = max(source.History, min(2*(member.MaxAge-member.MinAge), maxHistory)), source.IsRecorded || member.isRecorded
+		source.History, source.IsRecorded = max(source.History, min(2*(member.MaxAge-member.MinAge+member.absentFor), maxHistory)), source.IsRecorded || member.isRecorded
 	}
 	if len(byText) > maxSourceSelectors || byText[formatMatchers(wholeMetric)] != nil {
 		byText = map[string][]*labels.Matcher{"": wholeMetric}

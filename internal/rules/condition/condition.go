@@ -13,6 +13,7 @@ package condition
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -37,6 +38,17 @@ type selector struct {
 	readsAlerts bool
 	alertReads
 	reach Reach
+	// absentFor is how long, in milliseconds, the rule's for lets a series be absent from the selector's range before that pages.
+	absentFor int64
+}
+
+// isTestedForAbsence reports a selector under absent, absent_over_time, or the right side of unless.
+func isTestedForAbsence(input compiler.Input) bool {
+	return slices.ContainsFunc(input.Path, func(step compiler.PathStep) bool {
+		call, isCall := step.Operator.(*parser.Call)
+		join, isBinary := step.Operator.(*parser.BinaryExpr)
+		return isCall && strings.HasPrefix(call.Func.Name, "absent") || isBinary && join.Op == parser.LUNLESS && step.Operand == join.RHS
+	})
 }
 
 // canMissUnknownSeries is false if a row exists only with the one series of the selector that has its labels.
@@ -82,6 +94,9 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input, reach 
 			Input: input, metricName: compiler.FindMetricName(input.Matchers), isRecorded: len(recorders) > 0, readsAlerts: ruleset.CanSelectAlerts(input.Matchers),
 			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path),
 		})
+		if isTestedForAbsence(input) {
+			e.selectors[len(e.selectors)-1].absentFor = e.rule.For.Milliseconds()
+		}
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {
 			if canRecord(recorder, input.Matchers) {
