@@ -12,7 +12,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/waiting"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -197,11 +196,11 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 		due, steps := state.findDueSteps(e.published.Watermark)
 		if due != nil {
 			e.metrics.skippedSteps.Add(float64(state.skipSteps(due, steps.Start)))
-			steps = e.listAllowedSteps(state, due.definition, steps, min(group.batchSteps, maxSteps))
+			steps = e.listAllowedSteps(state, due, steps, min(group.batchSteps, maxSteps))
 		}
 		if steps.Count > 0 || e.needsRefresh(state) && (due == nil || e.describeBacklog(state) == "") {
 			for _, next := range state.segments {
-				next.readableThrough, _ = e.getStepLimit(state, next.definition)
+				next.readableThrough, _ = e.getStepLimit(state, next)
 			}
 			state.finalThrough = e.getFinalAlertsTime(state)
 			read := state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)
@@ -215,8 +214,8 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 }
 
 // listAllowedSteps returns at most limit of the due steps, and records what holds the rule, if anything.
-func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule, steps matrix.Steps, limit int) matrix.Steps {
-	through, cause := e.getStepLimit(state, definition)
+func (e *evaluator) listAllowedSteps(state *alertRule, due *segment, steps matrix.Steps, limit int) matrix.Steps {
+	through, cause := e.getStepLimit(state, due)
 	if backlogCause := e.describeBacklog(state); backlogCause != "" {
 		through, cause = state.evaluatedAt, backlogCause
 	}

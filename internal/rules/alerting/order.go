@@ -36,8 +36,11 @@ func (e *evaluator) getFinalAlertsTime(state *alertRule) int64 {
 }
 
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
-func (e *evaluator) getStepLimit(state *alertRule, definition *ruleset.Rule) (through int64, cause string) {
-	through, limiting := state.readable.getTimes(e.savedTimes).GetLimit(definition)
+func (e *evaluator) getStepLimit(state *alertRule, next *segment) (through int64, cause string) {
+	if next.ignoresPrerequisites {
+		return math.MaxInt64, ""
+	}
+	through, limiting := state.readable.getTimes(e.savedTimes).GetLimit(next.definition)
 	if limiting != nil {
 		cause = fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}

@@ -31,6 +31,8 @@ type segment struct {
 	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.
 	readableThrough int64
+	// ignoresPrerequisites is set once those have delayed the next definition. Their later ALERTS then correct the steps.
+	ignoresPrerequisites bool
 	// err is that of the last read.
 	err error
 }
@@ -93,7 +95,8 @@ func (r *alertRule) appendSegments(after int64) {
 }
 
 // trimSegments drops the settled segments. It also abandons a replaced definition that is too costly
-// to evaluate, since the reload may be the remedy, or that delays the new one by MaxReplacementDelay.
+// to evaluate, since the reload may be the remedy, or that delays the new one by MaxReplacementDelay. If its
+// prerequisites cause that delay, it first gets as long again to run without waiting for them.
 func (r *alertRule) trimSegments(watermark int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -102,10 +105,16 @@ func (r *alertRule) trimSegments(watermark int64) {
 		if isSettled := next.Through <= r.timeline.GetSettledTime(); isSettled || next.definition == r.rule {
 			return isSettled
 		}
-		isDelaying := next.err != nil || next.listSteps(r.evaluatedAt, next.Through).Count > 0
-		isAbandoned := isTooCostly(next.err) || isDelaying && watermark-next.definition.ReplacedAt >= ruleset.MaxReplacementDelay
-		for skipped, i := next.listSteps(r.evaluatedAt, next.Through), 0; isAbandoned && i < skipped.Count; i++ {
-			r.timeline.AddStep(next.newStep(skipped.Time(i))) // They count as failed, and their markers release the rule's readers.
+		remaining, delay := next.listSteps(r.evaluatedAt, next.Through), watermark-next.definition.ReplacedAt
+		if delay >= ruleset.MaxReplacementDelay && next.err == nil && remaining.Count > 0 && remaining.End() > next.readableThrough {
+			next.ignoresPrerequisites = len(next.definition.Prerequisites) > 0
+		}
+		if next.ignoresPrerequisites {
+			delay -= ruleset.MaxReplacementDelay
+		}
+		isAbandoned := isTooCostly(next.err) || (next.err != nil || remaining.Count > 0) && delay >= ruleset.MaxReplacementDelay
+		for i := 0; isAbandoned && i < remaining.Count; i++ {
+			r.timeline.AddStep(next.newStep(remaining.Time(i))) // They count as failed, and their markers release the rule's readers.
 		}
 		return isAbandoned
 	})

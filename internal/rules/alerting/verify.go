@@ -123,6 +123,12 @@ func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, mark
 		maps.Copy(epochs, reply.Epochs)
 		verified.incomplete.AddSet(reply.Awaited, compiler.LabelNames{})
 	}
+	for _, next := range reader.segments {
+		// Those steps can also precede a rule that is behind as a whole, and so lists no awaited alert.
+		if limit, _ := reader.readable.getTimes(markers).GetLimit(next.definition); next.ignoresPrerequisites && limit < next.Through {
+			verified.incomplete.AddAllAlerts(limit + 1)
+		}
+	}
 	for _, input := range listed.rules {
 		rule := input.Rule
 		if epoch, hasAnswered := epochs[rule.RuleID]; hasAnswered {
