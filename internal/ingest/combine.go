@@ -25,7 +25,7 @@ func (r *request) classifyShare(share *share) shareClass {
 		return classSeparate
 	}
 	class := shareClass(share.samples.GetClass())
-	if len(share.samples.Deltas) > 0 { // partition.Replica.CheckDeltaCapacity admits a whole write for its first tenant.
+	if class != classSeparate && len(share.samples.Deltas) > 0 { // partition.Replica.CheckDeltaCapacity admits a whole write for its first tenant.
 		class ^= shareClass(r.batch.GetTenant().Hash()) << 32
 	}
 	return class

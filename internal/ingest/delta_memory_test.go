@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
@@ -29,4 +30,23 @@ func TestDeltasOfOneTenantRefuseNoneOfAnother(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, sendDeltas(node, "large", 30_000, 1))
 		require.Equal(t, http.StatusOK, sendDeltas(node, "small", int64(index)*100, 100))
 	}
+}
+
+// Each request repeats a series, so it must stay by itself. Only the first has a column of senders.
+func TestRoundCombinesNoDeltasWithDifferentColumns(t *testing.T) {
+	cluster := startClusterOfForwarders(t, 1)
+	node := cluster.nodes[0]
+	newWrite := func(name, query string, offset int64) func() {
+		stream := otlptest.Stream{Name: name, Kind: otlptest.DeltaSum}
+		body := otlptest.MarshalRequest(stream.NewPoint(testNow+offset, 1), stream.NewPoint(testNow+offset+1000, 1))
+		return func() {
+			assert.Equal(t, http.StatusOK, sendRequest(func(writer http.ResponseWriter, request *http.Request) {
+				request.URL.RawQuery = query
+				node.service.ServeOTLP(writer, request.WithContext(tenant.NewContext(request.Context(), tenant.MustParse("a"))))
+			}, body, "Content-Type", protobufMediaType).Code)
+		}
+	}
+	newWrite("paired", "extra_label=__replica__=a", 0)()
+	newWrite("sole", "", 0)()
+	node.startRound(t, newWrite("paired", "extra_label=__replica__=a", 2000), newWrite("sole", "", 2000)).Wait()
 }
