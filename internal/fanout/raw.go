@@ -201,6 +201,9 @@ func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request 
 	collected := q.newCollector(ctx, s, &request)
 	defer collected.memory.Close()
 	for _, partition := range readers.partitions {
+		if request.HiddenDeletionID != 0 {
+			partition.Reader.HidePendingSamples(request.HiddenDeletionID)
+		}
 		err := panics.Catch(func() error { return q.gather(partition, request, collected) })
 		if err := cmp.Or(err, partition.Reader.Err(), collected.err, ctx.Err()); err != nil {
 			return nil, nil, err
@@ -228,9 +231,12 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 	encoder.Varint(r.MaxBytes)
 	wire.EncodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
 	r.Tenant.Encode(encoder)
-	if r.Stride != (store.Stride{}) {
+	if r.Stride != (store.Stride{}) || r.HiddenDeletionID != 0 {
 		encoder.Varint(r.Stride.Width)
 		encoder.Varint(r.Stride.Interval)
+	}
+	if r.HiddenDeletionID != 0 {
+		encoder.Uvarint(r.HiddenDeletionID)
 	}
 }
 
@@ -241,6 +247,9 @@ func decodeRawRequest(decoder *wire.Decoder) rawRequest {
 	}}
 	if len(decoder.Rest()) > 0 {
 		request.Stride = store.Stride{Width: decoder.Varint(), Interval: decoder.Varint()}
+	}
+	if len(decoder.Rest()) > 0 {
+		request.HiddenDeletionID = decoder.Uvarint()
 	}
 	return request
 }

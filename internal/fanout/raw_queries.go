@@ -178,6 +178,8 @@ type Selection struct {
 	MaxBytes int64
 	// IsForRules admits the read ahead of dashboards.
 	IsForRules bool
+	// HiddenDeletionID, unless it is 0, omits the samples that the pending deletions through that ID have selected. It needs topology.ClusterVersion7.
+	HiddenDeletionID uint64
 }
 
 // Series holds the raw samples of one series, stale markers included.

@@ -119,7 +119,21 @@ func (s *Store) ListPendingDeletions() (ids []uint64) {
 // if id is 0, those without a pending deletion. Only the deletions through lastID count. It must precede every read.
 // It returns the series and the part of [minTime, maxTime] to which scans must be limited.
 func (r *Reader) SelectPendingSamples(id, lastID uint64, minTime, maxTime int64) (_ []SeriesID, _, _ int64) {
-	var selected *source.Deletion
+	switch selected := r.applyPendingDeletions(id, lastID); {
+	case id == 0:
+		return r.Select(nil, minTime, maxTime), minTime, maxTime
+	case selected == nil:
+		return nil, minTime, maxTime
+	default:
+		return r.MatchSeries(nil, runs.Intersect(selected.IDs, runs.FromRange(0, r.barrier.seriesCount))).Expand(), max(minTime, selected.MinTime), min(maxTime, selected.MaxTime)
+	}
+}
+
+// HidePendingSamples is SelectPendingSamples with the id 0, for a caller that selects its own series.
+func (r *Reader) HidePendingSamples(lastID uint64) { r.applyPendingDeletions(0, lastID) }
+
+// applyPendingDeletions returns the deletion id, or nil.
+func (r *Reader) applyPendingDeletions(id, lastID uint64) (selected *source.Deletion) {
 	r.store.mutex.Lock()
 	for _, d := range r.view.deletions {
 		if d.PendingID != 0 && d.PendingID <= cmp.Or(id, lastID) && (d.IsPending || d.Tag >= r.epoch.Number) {
@@ -133,11 +147,5 @@ func (r *Reader) SelectPendingSamples(id, lastID uint64, minTime, maxTime int64)
 	}
 	r.sources.Deletions = slices.Concat(r.sources.Deletions, r.addedDeletions)
 	r.store.mutex.Unlock()
-	switch {
-	case id == 0:
-		return r.Select(nil, minTime, maxTime), minTime, maxTime
-	case selected == nil:
-		return nil, minTime, maxTime
-	}
-	return r.MatchSeries(nil, runs.Intersect(selected.IDs, runs.FromRange(0, r.barrier.seriesCount))).Expand(), max(minTime, selected.MinTime), min(maxTime, selected.MaxTime)
+	return selected
 }

@@ -5,6 +5,15 @@
 - **Cause:** such a target gets the unstored points as samples. Those after the deletion's watermark were computed with the pending samples, and only the earlier ones were omitted.
 - **Fix:** the backup omits the points of the selected series at the steps that can read those samples, if no selected series has any other sample that those steps could read.
 - **Failed:** omitting them in every case. A model's independent test of that fix deleted a job that went on writing: the restore had 10 of its 32 later points, and exited with 0.
-- **Not fixed:** a point that the deletion does not select, such as a sum, keeps the share that the source's queries showed at the backup. Computing it without would gather the raw inputs of every such rule in each backup, and omitting it would leave a gap in most names. `TestBackupKeepsTheDeletedShareInAPointThatIsNotSelected` is an expected failure.
 - **Test:** `TestBackupOmitsTheSelectedPointsOnlyIfAllTheirInputsAreDeleted`.
-- **Cost:** up to two searches for each pending deletion in a backup. If any of its series goes on, all points stay as the source showed them.
+- **Cost:** up to two searches for each pending deletion in a backup.
+
+## Sums kept the deleted share
+
+- **Showed as:** a point that the deletion does not select, such as `sum(load)`, was 11 in the target for good, and 1 in the source once the deletion had ended.
+- **Cause:** the backup had the points that queries showed.
+- **Fix:** the backup computes a *preview*. At the steps after a pending deletion's watermark, each rule that can read it gathers its raw inputs, and the partitions hide the selected samples from that read. Only they know the selection: it lacks later writes with older timestamps, and has the samples of panes that were open. The points that the deletion will remove are hidden from their readers too. The gathering query already existed, for the retained samples of the old design.
+- **Rejected:** negating the selectors in the rule's expression, which only works for one matcher, and also hides later writes. Hiding the samples in maintained summaries, whose caches would need a second key. Evaluating in the target, which may lack the rule, and whose own samples would count.
+- **Tests:** `TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion`, `TestRestoredPointsLackTheShareOfAPendingDeletion`.
+- **Cost:** while a deletion is pending, a backup gathers those inputs, for at most a minute for each tenant. Not measured. The raw read has one more optional field, at cluster version 7.
+- **Limit:** a rule whose inputs exceed `--query-max-memory`, or that minute, keeps the share, and the node logs its name. Failing or omitting it would lose more than it corrects. `TestBackupKeepsTheDeletedShareIfItsPreviewFails` is an expected failure.

@@ -180,6 +180,27 @@ func TestRerunAfterTheLastWriteOfARestoreKeepsThePointsThatTheClusterHasComputed
 	}
 }
 
+// The target is past the backup, and has no rules. The source has one replica of each partition, so it reads them from other nodes.
+func TestRestoredPointsLackTheShareOfAPendingDeletion(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target := s.startCluster(3, map[string]any{"partitions": 6, "replicas": 1, "rules": []string{writeTotalRule(t)}}), s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeHistory(source, "anonymous", 32, 5)
+	s.readAnswers(source, "anonymous")
+	s.commitDeletion(source, "anonymous", `load{n=~"1.*"}`)
+	s.end += 3 * minute
+	harness.AdvanceWatermark(t, source, s.end)
+	shown := s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", fmt.Sprintf("other 1 %d\n", s.end))
+	s.queryTenant(target, "anonymous", "other", s.end)
+	s.requireCommand(target, "restore", s3Target)
+	s.finishDeletions(source, s.end)
+	expected := s.readAnswers(source, "anonymous")
+	require.NotEqual(t, shown[2], expected[2])
+	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+}
+
 // waitUntilStored moves the watermark until the recording rules of the default tenant have stored their points through a time.
 func (s *site) waitUntilStored(cluster *localcluster.Cluster, through int64) {
 	watermark := max(through+15*minute, s.end)

@@ -70,8 +70,9 @@ func startPrometheus(t *testing.T, writeURL string) string {
 	}))
 	t.Cleanup(exporter.Close)
 	address := harness.FormatAddress(harness.ReservePorts(t))
-	harness.StartProgram(t, "prometheus", "--web.listen-address="+address, "--storage.tsdb.path="+t.TempDir(), "--config.file="+harness.WriteFile(t, "prometheus.yaml", fmt.Sprintf(
-		"scrape_configs: [{job_name: shop, scrape_interval: 5s, static_configs: [{targets: [%q]}]}]\nremote_write: [{url: %q}]\n", exporter.Listener.Addr(), writeURL+"/api/v1/write")))
+	harness.StartProgram(t, "prometheus", "--web.listen-address="+address, "--storage.tsdb.path="+t.TempDir(), "--storage.remote.flush-deadline=1s",
+		"--config.file="+harness.WriteFile(t, "prometheus.yaml", fmt.Sprintf(
+			"scrape_configs: [{job_name: shop, scrape_interval: 5s, static_configs: [{targets: [%q]}]}]\nremote_write: [{url: %q}]\n", exporter.Listener.Addr(), writeURL+"/api/v1/write")))
 	return "http://" + address
 }
 
@@ -113,6 +114,7 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	}
 	lost := s.startCluster(3, options)
 	balancer.setCluster(lost)
+	defer balancer.setCluster(&localcluster.Cluster{}) // Prometheus outlasts the nodes, whose ports another test can take.
 	prometheusURL := startPrometheus(t, balancer.url)
 	s.waitForText(func() string {
 		return s.getData(lost.URLs()[0], "anonymous", "/api/v1/query", url.Values{"query": {"up"}})

@@ -132,7 +132,7 @@ func IsRuleMetric(name string) bool {
 	return IsStateMetric(name) || name == PointMetric || name == ruleeval.CorrectedMetric || name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
 }
 
-// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks, but see omitDeletedPoints.
+// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks, but see readPreviewedPoints and omitDeletedPoints.
 // The calls for one series are in time order. After ErrPointsOmitted it has visited all other names.
 // If visit refuses its samples with budget.ErrExhausted, it gets them again in shorter ranges of time.
 func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
@@ -145,10 +145,12 @@ func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Pu
 
 func (s *Service) visitPointsThrough(ctx context.Context, published topology.Published, through int64, visit func([]summary.Series) error) error {
 	set := s.GetRuleSet()
+	previewCtx, cancel := s.newPreviewContext(ctx)
+	defer cancel()
 	var omitted []string
 	for i := 0; through != 0 && i < len(set.RecordedNames); i++ {
 		name := set.RecordedNames[i]
-		if err := s.visitPointsOfName(ctx, published, set, set.Recordings[name], through, visit); isOverQueryLimit(err) {
+		if err := s.visitPointsOfName(ctx, previewCtx, published, set, set.Recordings[name], through, visit); isOverQueryLimit(err) {
 			omitted = append(omitted, name+": "+err.Error())
 		} else if err != nil {
 			return err
@@ -178,12 +180,12 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 	return oldest, nil
 }
 
-func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) error {
+func (s *Service) visitPointsOfName(ctx, previewCtx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) error {
 	after, err := s.getOldestBoundary(ctx, published, recorded)
 	for length := int64(maxStoreRange); err == nil && after < through; {
 		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
 		var points []summary.Series
-		if points, err = s.readUnstoredPoints(ctx, published, set, selection); err == nil && len(points) > 0 {
+		if points, err = s.readPreviewedPoints(ctx, previewCtx, published, set, recorded, selection); err == nil && len(points) > 0 {
 			var stored []summary.Series
 			stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 			points = ruleeval.RemoveStoredSamples(points, stored)

@@ -1,6 +1,8 @@
 package recording
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -8,8 +10,10 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 )
 
 func TestUnstoredPointsThatDoNotFitAreVisitedInParts(t *testing.T) {
@@ -85,19 +89,58 @@ func TestBackupOmitsTheSelectedPointsOnlyIfAllTheirInputsAreDeleted(t *testing.T
 	}
 }
 
-// This is an expected failure: the source computes 1 once the deletion has ended, and a target with samples keeps the point of the backup.
-func TestBackupKeepsTheDeletedShareInAPointThatIsNotSelected(t *testing.T) {
+// Host b goes on writing, also a late sample, and has one in an open pane when the deletion begins.
+func TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion(t *testing.T) {
+	const ruleFile = `groups: [{name: g, rules: [
+		{record: r, expr: sum(load)}, {record: window, expr: 'sum by (instance) (sum_over_time(load[2m]))'}, {record: reader, expr: 'sum(sum_over_time(window[1m]))'},
+		{record: accumulated, expr: (sum(accumulated) or vector(0)) + sum(load)}, {record: unrelated, expr: vector(1)}]}]`
+	node := startNode(rulestest.NewFixture(t, ruleFile))
+	node.Write("load", "b", startTime, 10)
+	node.Write("load", "c", startTime+pane, 100)
+	node.Write("load", "b", startTime+5*pane, 20)
+	node.WriteSteps(0, 4)
+	require.False(t, node.commitDeletion(`{instance="b"}`))
+	node.Write("load", "b", startTime+3*pane, 40)
+	node.WriteSteps(5, 8)
+	require.False(t, node.commitDeletion(`load{instance="c"}`))
+	node.Write("load", "b", startTime+10*pane, 80)
+	node.WriteSteps(9, 12)
+	shown := node.QueryRange("r")
+	actual := map[string][]float64{}
+	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
+		for _, series := range ruleeval.SliceSeries(points, startTime+4*pane, startTime+12*pane) {
+			actual[series.Labels.String()] = append(actual[series.Labels.String()], slices.DeleteFunc(slices.Clone(series.Values), math.IsNaN)...)
+		}
+		return nil
+	}))
+	require.Equal(t, shown, node.QueryRange("r"), "the preview changes no answer")
+	node.WriteSteps(13, 90)
+	require.Empty(t, node.deletions.getValue().Pending)
+	stored, err := node.Config.Summaries.ReadSamples(t.Context(), node.Epoch(), summary.Selection{
+		Tenant:      tenant.Anonymous,
+		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", "r|window|reader|accumulated|unrelated")}}, MinTime: startTime + 5*pane, MaxTime: startTime + 12*pane,
+	})
+	require.NoError(t, err)
+	expected := map[string][]float64{}
+	for _, series := range stored {
+		expected[series.Labels.String()] = slices.DeleteFunc(slices.Clone(series.Values), math.IsNaN)
+	}
+	require.Equal(t, []float64{141, 141, 141, 141, 41, 81, 81, 81}, expected[`{__name__="r"}`])
+	require.Equal(t, expected, actual)
+}
+
+// This is an expected failure. An expired preview stands for one that exceeds the limits of a query.
+func TestBackupKeepsTheDeletedShareIfItsPreviewFails(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, sumRule))
 	node.Write("load", "b", startTime, 10)
 	node.WriteSteps(0, 4)
 	require.False(t, node.commitDeletion(`{instance="b"}`))
 	node.WriteSteps(5, 8)
-	var values []float64
-	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
-		for _, series := range ruleeval.SliceSeries(points, startTime+7*pane, startTime+8*pane) {
-			values = append(values, series.Values...)
-		}
-		return nil
-	}))
-	require.Equal(t, []float64{11}, values, "the correct value is 1; if it has changed, the bug may be fixed")
+	previewCtx, cancel := node.newPreviewContext(t.Context())
+	cancel()
+	set := node.GetRuleSet()
+	selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher("r")}}, MinTime: startTime + 8*pane, MaxTime: startTime + 8*pane}
+	points, err := node.readPreviewedPoints(t.Context(), previewCtx, node.GetPublished(), set, set.Recordings["r"], selection)
+	require.NoError(t, err)
+	require.Equal(t, []float64{11}, points[0].Values, "the correct value is 1")
 }

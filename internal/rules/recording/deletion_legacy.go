@@ -140,17 +140,18 @@ func formatGatheringQuery(tree parser.Expr) string {
 	return compiler.FormatExpression(rewrite.AddMatcherWhere(tree, ruleset.StepMatcher, func([]*labels.Matcher) bool { return true }))
 }
 
-// runRetainingTask is RunTasks for the steps of request, split where the retained samples that they read change.
+// runRetainingTask is RunTasks for the steps of request, split where the retained or the hidden samples that they read change.
 func (s *Service) runRetainingTask(ctx context.Context, published topology.Published, request *pointRequest, whole *ruleeval.Task) {
 	current := ruleeval.GetScope(ctx)
 	whole.Parts = nil
 	for remaining := whole.Steps; remaining.Count > 0 && !slices.ContainsFunc(whole.Parts, ruleeval.Part.EndsTask); {
-		next, count := *whole, remaining.Count
+		next, count := *whole, getPreview(ctx).countEqualSteps(remaining)
+		current.HiddenDeletionID = getPreview(ctx).findHiddenID(request.rule, remaining.Start)
 		current.Retained = request.rule.ListRetainedSamples(remaining.Start)
 		for _, retained := range current.Retained {
 			count = min(count, remaining.CountThrough(retained.Through))
 		}
-		if len(current.Retained) > 0 {
+		if len(current.Retained) > 0 || current.HiddenDeletionID != 0 {
 			next.Text, next.IsOneOff = formatGatheringQuery(cmp.Or(request.restriction, request.rule.Tree)), true
 		}
 		next.Steps, remaining = remaining.Slice(0, count), remaining.Slice(count, remaining.Count)

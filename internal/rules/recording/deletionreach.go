@@ -326,7 +326,7 @@ func (s *Service) omitDeletedPoints(points []summary.Series, deletions []Deletio
 				}
 			}
 			whole := points[index : index+1]
-			kept = append(kept, ruleeval.MergeSeries(ruleeval.SliceSeries(whole, ruleset.MinTime, pending.Watermark), ruleeval.SliceSeries(whole, endTimes[recorded], ruleset.AllTimes.Through))...)
+			kept = append(kept, omitTimes(whole, ruleset.TimeRange{After: pending.Watermark, Through: endTimes[recorded]})...)
 		}
 		points = kept
 	}

@@ -81,7 +81,7 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 func (s *Service) runPointTasks(ctx context.Context, published topology.Published, requests []*pointRequest, tasks []*ruleeval.Task) {
 	var batched []*ruleeval.Task
 	for i, pending := range tasks {
-		if len(requests[i].rule.ListRetainedSamples(pending.Steps.Start)) > 0 {
+		if len(requests[i].rule.ListRetainedSamples(pending.Steps.Start)) > 0 || getPreview(ctx).findHiddenID(requests[i].rule, pending.Steps.End()) != 0 {
 			s.runRetainingTask(ctx, published, requests[i], pending)
 		} else if requests[i].isMaintained {
 			ruleeval.RunTasks(ctx, clientEngine{s.Engine}, published, pending)

@@ -73,7 +73,8 @@ func getSequenceStep(ctx context.Context) *sequenceStep {
 func (q *sequence) evaluateStep(ctx context.Context, reader *ruleset.Rule, text string, time, firstTime int64) *ruleeval.Task {
 	current := ruleeval.GetScope(ctx)
 	current.Step = &sequenceStep{sequence: q, reader: reader, time: time, firstTime: min(firstTime, time)}
-	if current.Retained = reader.ListRetainedSamples(time); len(current.Retained) > 0 {
+	current.HiddenDeletionID = getPreview(ctx).findHiddenID(reader, time)
+	if current.Retained = reader.ListRetainedSamples(time); len(current.Retained) > 0 || current.HiddenDeletionID != 0 {
 		text = formatGatheringQuery(reader.Tree)
 	}
 	evaluated := ruleeval.NewTask(reader, text, matrix.Steps{Start: time, Interval: reader.StepInterval, Count: 1})

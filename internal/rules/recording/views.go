@@ -31,6 +31,7 @@ type viewKey struct {
 	epoch          uint64
 	after, through int64
 	isStrict       bool
+	isPreview      bool
 }
 
 // Views implements query.Views. A recorded name is its stored samples, plus the
@@ -70,6 +71,7 @@ func (v Views) IsView(matchers []*labels.Matcher) bool {
 
 // ReadSamples implements query.Views.
 func (v Views) ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error) {
+	selection.HiddenDeletionID = ruleeval.GetScope(ctx).HiddenDeletionID
 	stored, err := v.service.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	if err != nil {
 		return nil, err
@@ -84,7 +86,7 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 		}
 	}
 	computed, err := v.service.readUnstoredPoints(ctx, published, set, selection)
-	return ruleeval.MergeStoredSeries(stored, computed), err
+	return getPreview(ctx).omitHiddenPoints(set, ruleeval.MergeStoredSeries(stored, computed), selection.HiddenDeletionID), err
 }
 
 // IsApproximate implements query.Approximator.
@@ -217,7 +219,7 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 func (s *Service) answerReads(ctx context.Context, published topology.Published, reads []*viewRead, memory *budget.Reservation) {
 	current := ruleeval.GetScope(ctx)
 	getKey := func(request *pointRequest) viewKey {
-		return viewKey{request.rule, request.text, published.Number, request.after, request.through, current.IsStrict}
+		return viewKey{request.rule, request.text, published.Number, request.after, request.through, current.IsStrict, len(getPreview(ctx)) > 0}
 	}
 	var requests []*pointRequest
 	for _, read := range reads {

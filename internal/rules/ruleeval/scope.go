@@ -28,6 +28,8 @@ type Scope struct {
 	Step any
 	// Retained holds the deleted samples that every selector of the query also reads.
 	Retained []ruleset.RetainedSamples
+	// HiddenDeletionID is that of summary.Selection, for every selector of the query.
+	HiddenDeletionID uint64
 }
 
 type scopeKey struct{}
@@ -35,7 +37,9 @@ type scopeKey struct{}
 func IsInputFailure(err error) bool { return errors.Is(err, ErrInputFailed) }
 
 // NeedsRawReads reports that every read of a view must be one of Views.ReadSamples.
-func (s Scope) NeedsRawReads() bool { return s.Step != nil || len(s.Retained) > 0 }
+func (s Scope) NeedsRawReads() bool {
+	return s.Step != nil || len(s.Retained) > 0 || s.HiddenDeletionID != 0
+}
 
 func GetScope(ctx context.Context) Scope {
 	current, _ := ctx.Value(scopeKey{}).(Scope)
