@@ -14,5 +14,5 @@
 - **Fix:** The node that takes a page reads the cluster's own points of its recorded series, stored and computed, and omits each imported sample in a step that has one. It does the same for `ALERTS` and `ALERTS_FOR_STATE`. A stored point is the cluster's own if it is on the rule's grid and closely follows a sample of `panedb_rule_stored` or `panedb_rule_evaluated`.
 - **Rejected:** Omitting every sample in the rule's time range. That drops the series of another site, which the cluster's rule never saw. Taking any stored point on the grid for the cluster's own drops the start of each unit of a source with aligned evaluations and a shorter interval.
 - **Tests:** `TestImportOfAServerWithTheSameRuleDoublesNoPoint`, `TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded`, `TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten`.
-- **Cost:** Up to three reads for each 1,024 imported series of a recorded name. Not measured.
+- **Cost:** Up to three reads for each 1,024 imported series of a recorded name, or one for each write of history from before the cluster's rules and its last day. Not measured.
 - **Limit:** A restore drops the `panedb_rule_stored` series, so beside restored points the partition still refuses the imported ones.

@@ -65,6 +65,9 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 			runsByOutput[output] = append(runsByOutput[output], importedRun{labels.NewBuilder(series).Del(comparison.ReplicaLabels...).Labels(), start, samples[start:end]})
 		}
 	}
+	if hasRun, err := s.haveRulesRun(ctx, published, slices.Concat(slices.Collect(maps.Values(runsByOutput))...)); err != nil || !hasRun {
+		return samples, false, err
+	}
 	isOmitted := make([]bool, len(samples))
 	for output, all := range runsByOutput {
 		rules := slices.DeleteFunc(slices.Clone(set.AllRules), func(member *ruleset.Rule) bool {
@@ -97,6 +100,18 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		}
 	}
 	return kept, hasRuleOutput, nil
+}
+
+// haveRulesRun reports whether any rule may have a step near the times of runs. It spares older history the reads of each name.
+func (s *Service) haveRulesRun(ctx context.Context, published topology.Published, runs []importedRun) (bool, error) {
+	selection := selectTimes(runs)
+	if len(runs) == 0 || selection.MaxTime >= published.GetSettledTime()-ruleset.MaxBacklog { // Unstored steps need no marker.
+		return len(runs) > 0, nil
+	}
+	selection.Tenant, selection.Limit, selection.MinTime = s.Config.Tenant, 1, ruleset.MinTime
+	selection.MatcherSets = [][]*labels.Matcher{{rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, ruleeval.EvaluatedMetric})}}
+	markers, err := s.Config.Summaries.ListSeries(ctx, published.Epoch, selection)
+	return len(markers) > 0, err
 }
 
 // findOwnStep returns the step of a rule whose sample stands for a time. A current rule continues the series of its newest step.
@@ -160,8 +175,8 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 	return own, err
 }
 
-// selectRuns returns a selection with at least the series and the times of runs, which have one metric name.
-func selectRuns(runs []importedRun) summary.Selection {
+// selectTimes returns a selection with only the time range of runs.
+func selectTimes(runs []importedRun) summary.Selection {
 	selection := summary.Selection{MinTime: math.MaxInt64, MaxTime: math.MinInt64}
 	for _, run := range runs {
 		for _, sample := range run.samples {
@@ -169,6 +184,12 @@ func selectRuns(runs []importedRun) summary.Selection {
 		}
 	}
 	selection.MinTime = max(selection.MinTime, ruleset.MinTime)
+	return selection
+}
+
+// selectRuns returns a selection with at least the series and the times of runs, which have one metric name.
+func selectRuns(runs []importedRun) summary.Selection {
+	selection := selectTimes(runs)
 	var matchers []*labels.Matcher
 	runs[0].labels.Range(func(label labels.Label) {
 		values := map[string]bool{}

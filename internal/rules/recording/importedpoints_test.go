@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
 )
@@ -52,4 +53,15 @@ func TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten(t *testing.T) 
 	kept, hasRuleOutput, err := node.OmitRecordedSamples(t.Context(), samples, ImportComparison{})
 	require.NoError(t, err)
 	require.Equal(t, []any{expected, true}, []any{kept, hasRuleOutput})
+}
+
+func TestImportOmitsThePointsOfStepsThatAreDaysOld(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	node.WriteSteps(0, 80)
+	node.Publish(startTime + 2*ruleset.MaxBacklog)
+	for timestamp, expectedCount := range map[int64]int{startTime - ruleset.MaxBacklog: 1, startTime + 7000: 0} {
+		kept, _, err := node.OmitRecordedSamples(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "r"), Timestamp: timestamp}}, ImportComparison{})
+		require.NoError(t, err)
+		require.Len(t, kept, expectedCount)
+	}
 }
