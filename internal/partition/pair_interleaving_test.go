@@ -69,25 +69,21 @@ func TestWholeRunIsRefusedAroundASampleOfAnotherSource(t *testing.T) {
 	p.hasWholeRuns = true
 	for name, test := range map[string]struct {
 		stored, added []int64
-		isRefused     bool
+		refusedCount  int
 	}{
-		"two scrapes each":           {[]int64{0, 15}, []int64{7, 22}, true},
-		"irregular":                  {[]int64{0, 3, 50, 61, 200}, []int64{1, 40, 45, 300}, true},
-		"one stored scrape":          {[]int64{20}, []int64{0, 15, 30, 45}, true},
-		"a common sample":            {[]int64{0, 15}, []int64{0, 22}, false},
-		"a filled gap":               {[]int64{0, 100}, []int64{30, 45}, false},
-		"a successor":                {[]int64{0, 15}, []int64{22, 37}, false},
-		"an overlap of under a gap":  {[]int64{0, 15, 30, 45}, []int64{40, 55, 70, 85}, false},
-		"the same samples once more": {[]int64{0, 3, 50}, []int64{0, 3, 50}, false},
+		"two scrapes each":           {[]int64{0, 15}, []int64{7, 22}, 2},
+		"irregular":                  {[]int64{0, 3, 50, 61, 200}, []int64{1, 40, 45, 300}, 4},
+		"one stored scrape":          {[]int64{20}, []int64{0, 15, 30, 45}, 2},
+		"an irregular predecessor":   {[]int64{500, 515, 530}, []int64{0, 3, 50, 200, 490, 505}, 2},
+		"a common sample":            {[]int64{0, 15}, []int64{0, 22}, 0},
+		"a filled gap":               {[]int64{0, 100}, []int64{30, 45}, 0},
+		"a successor":                {[]int64{0, 15}, []int64{22, 37}, 0},
+		"an overlap of under a gap":  {[]int64{0, 15, 30, 45}, []int64{40, 55, 70, 85}, 0},
+		"the same samples once more": {[]int64{0, 3, 50}, []int64{0, 3, 50}, 0},
 	} {
 		p.send(importFlags, listDeliveries(test.stored)...)
-		if test.isRefused {
-			p.requireImportResult(listDeliveries(test.added), [3]int{len(test.added), 0, 0}, name)
-			p.requireValueCount(len(test.stored), name)
-		} else {
-			p.send(importFlags, listDeliveries(test.added)...)
-			p.requireValueCount(len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(test.stored, test.added))))), name)
-		}
+		p.requireImportResult(listDeliveries(test.added), [3]int{test.refusedCount, 0, 0}, name)
+		p.requireValueCount(len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(test.stored, test.added)))))-test.refusedCount, name)
 	}
 }
 

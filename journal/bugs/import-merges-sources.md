@@ -25,7 +25,7 @@
 - **Found by:** a model's reading of the fix above, and then reproduced.
 - **Showed as:** two commands imported the blocks of two servers without labels. A common series of two scrapes merged, with exit status 0.
 - **Cause:** only a regular interval showed a second source.
-- **Fix:** the command states a fact instead. A block of a whole head, or a write-ahead log without out-of-order samples, has every sample of its source in its time range, unless another unit of that source overlaps it. A stored sample within such a *whole* run is of another source, so the partition refuses the run.
+- **Fix:** the command states a fact instead. A block of a whole head, or a write-ahead log without out-of-order samples, has every sample of its source in its time range, unless another unit of that source overlaps it. A stored sample within such a *whole* run is of another source, so the partition refuses the run where the two overlap. The first form refused all of it, which would cost a server hours of an irregular series for a minute of overlap with its successor.
   Two cases pass, as before. A run that shares a timestamp with the stored samples is of their source, which may have deleted a part since. And if both sides are regular, the older rule decides, which lets a successor overlap by one scrape.
 - **Format:** all bits of the write options were taken. The bit of `mergesStreams` has no meaning in a write with `FromArchive`, and there it now marks whole runs, from cluster version 7.
 - **Tests:** `TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst`, `TestWholeRunIsRefusedAroundASampleOfAnotherSource`.

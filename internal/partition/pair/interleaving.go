@@ -67,17 +67,23 @@ func ListInterleavedScrapes(added, stored []int64) (indexes []int) {
 	return indexes
 }
 
-// listSamplesAroundForeign takes the ascending timestamps of a whole run, and those that are stored. It returns all indexes of whole if a
-// stored sample within it shows another source, and they share none. If both have a scrape interval, ListInterleavedScrapes decides instead.
+// listSamplesAroundForeign takes the ascending timestamps of a whole run, and those that are stored. If they share none, a stored sample
+// within whole shows another source. It then returns the indexes of whole within the range of stored, and the next on each
+// side. If both have a scrape interval, ListInterleavedScrapes decides instead.
 func listSamplesAroundForeign(whole, stored []int64) (indexes []int) {
-	next, _ := slices.BinarySearch(stored, whole[0])
-	if next == len(stored) || stored[next] >= whole[len(whole)-1] || slices.ContainsFunc(whole, func(timestamp int64) bool { return hasTimestampWithin(stored, timestamp, 0) }) {
+	start, _ := slices.BinarySearch(stored, whole[0])
+	end, _ := slices.BinarySearch(stored, whole[len(whole)-1])
+	if start == end || slices.ContainsFunc(whole, func(timestamp int64) bool { return hasTimestampWithin(stored, timestamp, 0) }) {
 		return nil
 	}
 	_, isWholeRegular := newScrapeGrid(whole)
-	_, isStoredRegular := newScrapeGrid(stored)
-	for index := 0; index < len(whole) && (!isWholeRegular || !isStoredRegular); index++ {
-		indexes = append(indexes, index)
+	if _, isStoredRegular := newScrapeGrid(stored); isWholeRegular && isStoredRegular {
+		return nil
+	}
+	for index := range whole {
+		if whole[min(index+1, len(whole)-1)] > stored[0] && whole[max(index-1, 0)] < stored[len(stored)-1] {
+			indexes = append(indexes, index)
+		}
 	}
 	return indexes
 }
