@@ -24,7 +24,8 @@ func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epo
 		}
 		groups, recovery.Groups = append(groups, status.Group), append(recovery.Groups, status.Group.String())
 		if status.Group == replica.MetadataGroup {
-			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead")
+			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan, the rules and the runtime configuration from the damage on, "+
+				"so a revoked token can return: reload the current --runtime-config afterwards; epoch numbers jump ahead")
 		} else {
 			partitions = append(partitions, int(status.Group.Partition()))
 		}

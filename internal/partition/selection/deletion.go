@@ -57,7 +57,7 @@ func (t *Tracker) BeginDeletion(deletion Deletion, settledTime int64) (selected 
 	savepointID, isExact := t.findSavepoint(deletion.CalledAt)
 	selected = store.SampleRange{IDs: t.Store.MatchSeries(deletion.MatcherSets), MinTime: deletion.MinTime, MaxTime: deletion.MaxTime, Savepoint: savepointID}
 	if !isExact {
-		selected.MaxTime = min(selected.MaxTime, deletion.CalledAt+maxClockSkew)
+		selected.MaxTime = min(selected.MaxTime, deletion.CalledAt+MaxClockSkew)
 	}
 	removed, pending := selected, selected
 	if !deletion.IsDirect {

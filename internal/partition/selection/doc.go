@@ -8,7 +8,7 @@
 // that clock creates a store.Savepoint before the next write. A call that takes long, or fails, also creates one in
 // each partition that it reaches. A deletion selects at the first savepoint that is surely after its call:
 //
-//	call     maxClockSkew     SavepointDelay     MinReplyDelay
+//	call     MaxClockSkew     SavepointDelay     MinReplyDelay
 //	  |-----------|-----------------|-----------------|--------------------->
 //	              a savepoint from here on is used    the earliest reply of a call that some partition has missed
 //

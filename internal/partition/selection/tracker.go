@@ -11,7 +11,8 @@ import (
 
 // Durations in milliseconds. They are part of the meaning of the log.
 const (
-	maxClockSkew = 5_000
+	// MaxClockSkew is the least time from a call to the savepoint at which it selects.
+	MaxClockSkew = 5_000
 	// SavepointDelay is the time after its start at which a call that is still running, or has failed, asks for savepoints.
 	SavepointDelay = 10_000
 	// MinReplyDelay is the time after its start until which it keeps asking. It exceeds maxClockGap.
@@ -95,7 +96,7 @@ func (t *Tracker) findSavepoint(calledAt int64) (id store.Savepoint, isExact boo
 	found := savepoint{previousClock: t.clock.Load()}
 	// One that is ahead of the clock is from a leader whose own was wrong.
 	if index := slices.IndexFunc(t.savepoints, func(saved savepoint) bool {
-		return saved.createdAt >= calledAt+maxClockSkew && saved.createdAt <= found.previousClock
+		return saved.createdAt >= calledAt+MaxClockSkew && saved.createdAt <= found.previousClock
 	}); index >= 0 {
 		found = t.savepoints[index]
 	}

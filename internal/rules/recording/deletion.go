@@ -118,6 +118,11 @@ func (s *Service) deleteDirectly(ctx context.Context, matcherSets [][]*labels.Ma
 // reportDeletion advances a committed deletion, and returns nil if it is applied. An equal call is then a new deletion.
 func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	var err error
+	if s.needsRepair(s.deletions.getValue()) && s.deletions.getValue().hasResult(key, s.getNow()) {
+		if _, err := s.advanceDeletions(ctx, func(Deletion) bool { return false }); err != nil {
+			return ErrDeletionPending.Errorf("the deletion is committed, but not confirmed since a forced recovery; repeat the call: %v", err)
+		}
+	}
 	for hasAdvanced := true; hasAdvanced && s.deletions.getValue().findPending(key) != nil; {
 		hasAdvanced, err = s.advanceDeletions(ctx, func(pending Deletion) bool { // The second case is its unread part.
 			return pending.getKey() == key || pending.Tenant == s.Config.Tenant.GetLabelValue() && pending.PendingFrom == math.MaxInt64
@@ -129,6 +134,7 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 			if delete(next.Results, key); s.hasVersion6() {
 				next.ReportTimes = putNewest(next.ReportTimes, key, s.getNow(), func(time int64) int64 { return time })
 			}
+			next.pruneUnreported(s.getNow())
 			return nil
 		})
 	}

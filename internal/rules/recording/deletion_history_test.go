@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
+	"panedb/internal/partition/selection"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -136,6 +137,7 @@ func (h *deletionHistory) startDeletion(selector string) {
 		// A forced recovery can undo a deletion that has got its 204.
 		isSafe, recoverPartition := len(h.callers) == 0, h.CheckpointPartition(partition)
 		if h.callDeletion(selector, nodeIndex, true); isSafe && len(h.callers) == 1 {
+			h.AdvanceLogClocks(selection.MinReplyDelay)
 			recoverPartition()
 		}
 	default:

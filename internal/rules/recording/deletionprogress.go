@@ -95,6 +95,7 @@ func (s *Service) advanceDeletions(ctx context.Context, isSelected func(Deletion
 	if progress.epoch = published.Epoch; len(progress.begun)+len(progress.storable)+len(progress.due)+len(progress.applied) == 0 {
 		return false, cmp.Or(sendErr, err)
 	}
+	progress.keepsUnreported = s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion7
 	updateErr := s.deletions.updateValue(ctx, func(next *deletionState) error {
 		next.addProgress(progress, s.getNow())
 		return nil
@@ -153,6 +154,8 @@ func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) erro
 			logEntries[owner] = append(logEntries[owner], newLogEntry(pending, pending.PendingFrom-1))
 		} else if !s.hasVersion6() { // After a forced recovery, only their timestamps tell later samples from the selected ones.
 			command.MaxTime = min(pending.MaxTime, cmp.Or(pending.NewestTime, pending.CommittedAt, pending.Watermark))
+		} else { // The savepoint of that recovery follows the call, however closely.
+			command.CalledAt -= selection.MaxClockSkew
 		}
 		commands = append(commands, ingest.TenantDeletion{Deletion: command, Tenant: owner.Config.Tenant})
 	}

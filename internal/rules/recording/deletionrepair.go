@@ -1,7 +1,10 @@
 package recording
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"slices"
 
 	"panedb/internal/topology"
 )
@@ -28,10 +31,19 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 	for _, pending := range state.Pending {
 		keptIDs = append(keptIDs, pending.ID)
 	}
-	if err := s.beginDeletions(ctx, state.Pending); err != nil {
+	// A repetition of an unreported deletion gets 204 without any command, so a partition that has lost it applies it again.
+	begun := slices.Clone(state.Pending)
+	for _, applied := range state.Unreported {
+		applied.IsDirect, applied.PendingFrom = true, math.MaxInt64
+		begun = append(begun, applied)
+	}
+	slices.SortStableFunc(begun, func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
+	if err := s.beginDeletions(ctx, begun); err != nil {
 		return err
 	}
 	if err := s.Deleter.SweepDeletions(ctx, state.LastID, keptIDs); err != nil {
+		return err
+	} else if _, err := s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
 		return err
 	}
 	return s.deletions.updateValue(ctx, func(next *deletionState) error {

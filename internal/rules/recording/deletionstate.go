@@ -80,6 +80,8 @@ type deletionState struct {
 	LastID  uint64     `json:"lastId"`
 	// Results holds, by Deletion.getKey, the clock at which deletions were applied that no call has reported yet.
 	Results map[string]int64 `json:"results,omitempty"`
+	// Unreported holds the deletions of Results, as far as maxPendingBytes allows, for repairDeletions. It needs topology.ClusterVersion7.
+	Unreported []Deletion `json:"unreported,omitempty"`
 	// FailedCalls, and ReportTimes, the clock at the newest replies with status 204, have the same keys. Both need topology.ClusterVersion6.
 	FailedCalls map[string]failedCall `json:"failedCalls,omitempty"`
 	ReportTimes map[string]int64      `json:"reportTimes,omitempty"`
@@ -220,6 +222,8 @@ type deletionProgress struct {
 	begun, storable, due, applied []uint64
 	// epoch shows the effects of all.
 	epoch topology.Epoch
+	// keepsUnreported allows deletionState.Unreported.
+	keepsUnreported bool
 }
 
 // addProgress moves no deletion back, since other nodes can have gone further.
@@ -230,6 +234,8 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 			results[key] = appliedAt
 		}
 	}
+	s.pruneUnreported(now)
+	unreported := s.Unreported
 	for i := range s.Pending {
 		pending := &s.Pending[i]
 		if !pending.HasBegun && slices.Contains(progress.begun, pending.ID) {
@@ -242,7 +248,9 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		}
 		isApplied := slices.Contains(progress.applied, pending.ID)
 		if isApplied {
-			results[pending.getKey()] = now
+			if results[pending.getKey()] = now; progress.keepsUnreported && !pending.IsRestored {
+				unreported = append(unreported, *pending)
+			}
 		}
 		if pending.IsDirect {
 			continue
@@ -254,6 +262,20 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		}
 	}
 	s.Results, s.Pending = results, slices.DeleteFunc(s.Pending, func(pending Deletion) bool { return slices.Contains(progress.applied, pending.ID) })
+	s.Unreported = unreported
+	s.pruneUnreported(now)
+}
+
+// pruneUnreported keeps the deletions that have a result, the oldest first, within maxPendingBytes.
+func (s *deletionState) pruneUnreported(now int64) {
+	size := 0
+	s.Unreported = slices.DeleteFunc(slices.Clone(s.Unreported), func(applied Deletion) bool {
+		if !s.hasResult(applied.getKey(), now) {
+			return true
+		}
+		size += len(strings.Join(applied.Selectors, ""))
+		return size > maxPendingBytes
+	})
 }
 
 // getStoreLimit returns the time through which points that are computed at an epoch may be stored.

@@ -125,9 +125,9 @@ func (f *Fixture) CheckpointPartition(index int) (recoverPartition func()) {
 	f.ReopenPartition(index)
 	f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
 	return func() {
-		f.AdvanceLogClocks(selection.MinReplyDelay)
 		f.RecoverPartition(index)
 		f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
+		f.getTracker(f.Stores[index]).ObserveLoss()
 		f.Cluster.Map.RecoveryGeneration++
 	}
 }
