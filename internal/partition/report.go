@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store"
 	"panedb/internal/tenant"
@@ -80,13 +81,26 @@ func (s *Set) ListLagging(partition topology.PartitionID, tenantID tenant.ID, re
 	for _, producer := range local.producers.ListLagging(request, math.MaxInt) {
 		if set := reader.Labels(producer.Series); !set.IsEmpty() { // Those of another tenant are empty.
 			producer.Job, producer.Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
-			lagging = append(lagging, producer)
+			if producer.AwaitedAfter != 0 || !isDeleted(reader, producer) {
+				lagging = append(lagging, producer)
+			}
 		}
 	}
 	if reader.Err() != nil {
 		return nil
 	}
 	return watermark.TruncateLagging(lagging, limit)
+}
+
+// isDeleted reports that no series of a producer has a sample any more, so that nothing else shows its labels.
+func isDeleted(reader *store.Reader, producer watermark.LaggingProducer) bool {
+	if reader.HasSamples(producer.Series, producer.Newest-topology.MaxLateness, math.MaxInt64) {
+		return false
+	}
+	sampled, err := reader.SelectExact([]*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, producer.Job), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, producer.Instance),
+	}, math.MinInt64, math.MaxInt64)
+	return err == nil && len(sampled) == 0
 }
 
 // GetResumption describes the producers that can continue after a backup of the replica.

@@ -27,6 +27,13 @@ func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64)
 	return selected.Expand(), err
 }
 
+// HasSamples reports whether a series has a sample in the range. It reports false after an error.
+func (r *Reader) HasSamples(id SeriesID, minTime, maxTime int64) bool {
+	defer r.guardFaults().finish(nil)
+	sampled, _ := r.keepSampled(runs.List{{Start: id, End: id + 1}}, minTime, maxTime)
+	return len(sampled) > 0
+}
+
 // MatchSeries returns those of ids that satisfy matchers, whatever the times of their samples.
 func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.List {
 	if len(ids) == 0 {
