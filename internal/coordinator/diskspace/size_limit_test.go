@@ -157,3 +157,18 @@ func TestSizeLimitRisesByTheBytesOfAGainedReplica(t *testing.T) {
 		require.EqualValues(t, 1000, scaleLimit(), "%s, after an hour", name)
 	}
 }
+
+// This is an expected failure: see docs/known-issues.md.
+func TestReplicaThatBalancingLeavesOnANodeCountsTowardItsSizeLimit(t *testing.T) {
+	const limit, bytesPerReplica = 1000, 120
+	limiter, now := loadSizeLimiter(t.TempDir()), time.Unix(1_800_000_000, 0)
+	var excessBytes int64
+	for minute := range 70 {
+		ownCount := 8 + min(minute/5, 1)
+		usedBytes := int64(ownCount) * bytesPerReplica
+		now = now.Add(time.Minute)
+		excessBytes = usedBytes - limiter.scaleLimit(limit, newEqualReplicas(ownCount, usedBytes), newCountCatalog(ownCount), 1, now)
+		require.True(t, excessBytes <= 0 || minute >= 60, "minute %d", minute)
+	}
+	require.Positive(t, excessBytes, "unexpected pass: the gained replica expires no history")
+}

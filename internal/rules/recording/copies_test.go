@@ -187,3 +187,18 @@ func TestRateIsRefusedOnlyForTheSeriesOfAUnionThatComeFromDeltas(t *testing.T) {
 		verifyRefusals("stored")
 	})
 }
+
+// This is an expected failure: see docs/known-issues.md.
+func TestRateIsRefusedForASeriesThatHidesDeltasInAUnion(t *testing.T) {
+	runWithEachDeltaFormat(t, func(t *testing.T, writeDelta deltaWriter) {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (job) (payments) or sum by (job) (orders)}]}]`))
+		node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("r", "orders", PointMetric)))
+		for step := range int64(10) {
+			node.Cluster.Append(labels.FromStrings("__name__", "payments", "instance", "a", "job", "shop"), startTime+step*pane, float64(step))
+			writeDelta(node, "orders", "b", "shop", startTime+step*pane)
+			node.WriteSteps(step, step)
+		}
+		_, err := node.Queries.Range(t.Context(), query.Request{Query: "rate(r[1m])", Start: startTime + 9*pane, End: startTime + 9*pane, Step: pane})
+		require.ErrorIs(t, err, query.ErrDeltaCounter, "unexpected pass: every point is of the counter")
+	})
+}
