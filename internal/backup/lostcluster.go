@@ -18,6 +18,25 @@ import (
 // foundingCheckInterval is short, since the first sender can give a new cluster its watermark at once.
 const foundingCheckInterval = 50 * time.Millisecond
 
+// targetReadTimeout bounds WaitUntilTargetIsRead, so that a failing store keeps no new cluster from taking writes.
+const targetReadTimeout = 30 * time.Second
+
+// WaitUntilTargetIsRead follows the call of Run, and precedes the first write of a new node. That write could
+// otherwise give the cluster a current watermark before it awaits the senders of the backup in its target.
+func (s *Service) WaitUntilTargetIsRead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
+	defer cancel()
+	for s.config.Schedule.Target != "" && s.config.Coordinator.GuessEpoch().Watermark == 0 {
+		select {
+		case <-s.isTargetRead:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(foundingCheckInterval):
+		}
+	}
+}
+
 // awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which can be one of
 // the cluster that it replaces. Those senders retry by themselves, and so can arrive long before the restore starts.
 func (s *Service) awaitLostSenders(ctx context.Context) error {

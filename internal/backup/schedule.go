@@ -147,6 +147,7 @@ func (s *Service) Run(ctx context.Context, getClient func() api.Client) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.transfer.RunExpiry(ctx) })
 	tasks.Go(func() {
+		defer close(s.isTargetRead)
 		if err := panics.Catch(func() error { return s.awaitLostSenders(ctx) }); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("Cannot read the newest backup in --backup-target", "err", err)
 		}

@@ -121,6 +121,8 @@ type Service struct {
 	memory                    *budget.Account
 	exportSlots, restoreSlots chan struct{}
 	transfer                  *transfer.Service
+	// isTargetRead is closed after awaitLostSenders.
+	isTargetRead chan struct{}
 }
 
 // epochInfo is the reply of epochPath.
@@ -156,7 +158,7 @@ func (e epochInfo) listRules() map[string]json.RawMessage {
 func Register(server *api.Server, config Config) *Service {
 	s := &Service{
 		config: config, memory: config.Memory.NewAccount("backup", budget.ClassRead),
-		exportSlots: make(chan struct{}, maxConcurrentPages), restoreSlots: make(chan struct{}, maxConcurrentPages),
+		exportSlots: make(chan struct{}, maxConcurrentPages), restoreSlots: make(chan struct{}, maxConcurrentPages), isTargetRead: make(chan struct{}),
 	}
 	s.transfer = transfer.NewService(transfer.Config{
 		Directory: config.Directory, Coordinator: config.Coordinator, Transport: config.Transport, Partitions: config.Partitions,

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -128,6 +129,8 @@ func (n *Node) start(ctx context.Context) error {
 	n.handleInit()
 	n.startHTTP(rawsocket.WrapListener(listener))
 
+	_, err = os.Stat(bootstrap.ReplicaDirectory(n.config.DataDirectory))
+	isFirstStart := errors.Is(err, os.ErrNotExist)
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
@@ -150,6 +153,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.handleMetrics()
 	for _, pattern := range ui.Patterns {
 		n.server.Handle(api.Static, pattern, http.HandlerFunc(ui.Serve))
+	}
+	if isFirstStart {
+		n.backups.WaitUntilTargetIsRead(ctx)
 	}
 	n.started.Store(true)
 	n.config.Logger.Info("Started", "version", buildinfo.Version, "node", n.coordinator.LocalNode(), "clients", listener.Addr(), "peers", n.transport.Address())

@@ -131,7 +131,6 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 
 	isLost.Store(true)
 	replacement := s.startCluster(3, options)
-	s.waitUntilSendersAreAwaited(replacement)
 	s.writeText(replacement, "anonymous", "heartbeat{job=\"cron\"} 1\n")
 	ctx, stopSender := context.WithCancel(t.Context())
 	var sender sync.WaitGroup

@@ -4,28 +4,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
-
-// waitUntilSendersAreAwaited waits until a new cluster has read the newest backup in its target.
-func (s *site) waitUntilSendersAreAwaited(cluster *localcluster.Cluster) {
-	s.waitForText(func() (logs string) {
-		for _, node := range cluster.Nodes {
-			log, _ := os.ReadFile(node.LogPath()) // The next call reads it again.
-			logs += string(log)
-		}
-		return logs
-	}, "awaits the senders")
-}
 
 // The backlog starts just after a step, at which only the backup has the series.
 func TestReplacementClusterEvaluatesNoAlertBeforeItsStart(t *testing.T) {
@@ -37,7 +25,6 @@ func TestReplacementClusterEvaluatesNoAlertBeforeItsStart(t *testing.T) {
 	s.queryTenant(source, "anonymous", "up", end-minute)
 	s.requireCommand(source, "backup", directory)
 	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory, "rules": rules})
-	s.waitUntilSendersAreAwaited(target)
 	s.writeText(target, "anonymous", formatScrapes("up", end+1000, end+minute))
 	s.queryTenant(target, "anonymous", "up", end)
 	s.writeText(target, "anonymous", formatScrapes("up", end+minute+1000, now+5*minute))
@@ -59,12 +46,30 @@ func TestNewClusterAwaitsTheSendersOfTheBackupInItsTarget(t *testing.T) {
 	id := s.listBackups(source, directory)[0]
 
 	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory})
-	s.waitUntilSendersAreAwaited(target)
 	s.writeText(target, "green", "jobs 1\n")
 	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"`)
 	s.writeText(target, "blue", formatScrapes(`up{instance="a"}`, end, now+1))
 	s.requireCommand(target, "restore", directory, "--backup", id)
 	require.Contains(t, s.queryTenant(target, "blue", "count_over_time(up[1h])", now), `"161"`)
+}
+
+// The store answers only after 3 s, and a sender without a queue writes as soon as the node lets it.
+func TestNewClusterTakesNoWriteBeforeItHasReadItsTarget(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t), time.Now().UnixMilli()/minute*minute
+	source, end := s.startCluster(1, map[string]any{"partitions": 2}), now-30*minute
+	s.writeText(source, "anonymous", formatScrapes(`up{instance="a"}`, end-minute, end))
+	s.queryTenant(source, "anonymous", "up", end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	delayStore := sync.OnceFunc(func() { time.Sleep(3 * time.Second) })
+	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		delayStore()
+		next.ServeHTTP(w, r)
+	})
+	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": s3Target})
+	s.writeText(target, "anonymous", "jobs 1\n")
+	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"|"watermark": ?[1-9]`)
+	s.writeText(target, "anonymous", formatScrapes(`up{instance="a"}`, end, end+minute))
 }
 
 func TestWiderLatenessWindowAcceptsNoSampleThatRestoredPointsMiss(t *testing.T) {
