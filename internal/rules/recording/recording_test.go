@@ -283,6 +283,23 @@ func TestNativeHistogramsAreRecorded(t *testing.T) {
 	require.Equal(t, node.QueryRange("histogram_count(sum(latency))"), node.QueryRange("histogram_count(r)"))
 }
 
+// Under histogram_count, Prometheus finds the resets of a gauge histogram by its count alone.
+func TestCountOfARateOverRecordedGaugeHistogramsEqualsThatOverSamples(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: latency}]}]`)
+	f.Publish(startTime - pane)
+	node := startNode(f)
+	for step := range int64(8) {
+		first, second := float64(step%2), float64(2*step+2)
+		f.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", "a"), startTime+step*pane, &histogram.FloatHistogram{
+			CounterResetHint: histogram.GaugeType, Count: first + second, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{first, second},
+		})
+		node.Advance(startTime + step*pane)
+	}
+	for _, text := range []string{"histogram_count(rate(%s[1m]))", "histogram_count(sum(increase(%s[1m])))", "histogram_count(irate(%s[1m] offset 15s))"} {
+		require.Equal(t, node.QueryInstant(fmt.Sprintf(text, "latency")), node.QueryInstant(fmt.Sprintf(text, "r")), text)
+	}
+}
+
 func TestLabelAPIsListUnstoredSeries(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.RecordingRules)
 	node := startNode(f)

@@ -88,6 +88,8 @@ type position struct {
 	isOpaque bool
 	// isRecordedOnly reports that a wildcard selector matches recorded names alone.
 	isRecordedOnly bool
+	// skipsBuckets is set where a selector may read histograms without their buckets.
+	skipsBuckets bool
 }
 
 // shift returns the position of the samples in a window that ends offset before each time of p.
@@ -151,6 +153,10 @@ func (e *expander) expandCall(call *parser.Call, at position) parser.Expr {
 		at.needsName, at.isOpaque = false, at.isOpaque || getSelector(call.Args[0]) != nil
 	case compiler.PooledQuantileFunction:
 		at.isOpaque = true
+	case "histogram_count", "histogram_sum", "histogram_avg":
+		at.needsName, at.skipsBuckets = false, true
+	case "rate", "increase", "irate": // A subquery has the buckets, in which these would find further resets of a gauge histogram.
+		at.needsName, at.isOpaque = false, at.isOpaque || at.skipsBuckets && getSelector(call.Args[0]) != nil
 	default:
 		at.needsName = false
 	}
