@@ -78,7 +78,7 @@ func (n *Node) startHTTP(listener net.Listener) {
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	replaceRateLimitStatus(n.httpServer, func(r *http.Request) {
-		if n.started.Load() && (n.writers.contains(r) || n.server.HasWriteToken(r)) {
+		if n.started.Load() && n.isWriter(r) {
 			n.ingest.ReportRefusal(r)
 		}
 	}, n.writers.remove)

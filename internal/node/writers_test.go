@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
 
 	"panedb/internal/api"
 	"panedb/internal/ingest"
@@ -46,4 +48,22 @@ func TestRejectedCredentialsAreNoLongerKnown(t *testing.T) {
 		server.Handler.ServeHTTP(httptest.NewRecorder(), request)
 		require.Equal(t, isTokenValid, writers.contains(request))
 	}
+}
+
+func TestRefusedWriteWithAValidPasswordNeedsNoEarlierWrite(t *testing.T) {
+	hash, err := bcrypt.GenerateFromPassword([]byte("right"), bcrypt.MinCost)
+	require.NoError(t, err)
+	var writers knownWriters
+	users, start := map[string]string{"sender": string(hash)}, time.Unix(1_800_000_000, 0)
+	for _, step := range []struct {
+		user, password string
+		elapsed        time.Duration
+		isWriter       bool
+	}{{"sender", "wrong", 0, false}, {"sender", "right", 0, false}, {"other", "right", time.Second, false}, {"sender", "right", time.Second, true}} {
+		request := httptest.NewRequest(http.MethodPost, ingest.RemoteWritePath, nil)
+		request.SetBasicAuth(step.user, step.password)
+		require.Equal(t, step.isWriter, writers.checkPassword(request, users, start.Add(step.elapsed)), "%+v", step)
+		require.Equal(t, step.isWriter, writers.contains(request), "%+v", step)
+	}
+	require.True(t, writers.checkPassword(httptest.NewRequest(http.MethodPost, ingest.RemoteWritePath, nil), nil, start), "the listener has no users")
 }

@@ -7,4 +7,4 @@
 - **Test:** `TestOnlyCredentialsOfAuthorizedWritesAreKnown`.
 - **Cost:** One hash for each write. Rate-limit refusals protect no backlog until the node has taken one write with those credentials.
 
-A later review found that cost to be a loss: after a restart, a backlog that only ever meets the rate limit can become too late. A refusal now also counts if the request has a valid write token, which needs no password check (`TestHasWriteTokenNeedsNoEarlierWrite` in internal/api). The limit remains for a listener that has only users.
+A later review found that cost to be a loss: after a restart, a backlog that only ever meets the rate limit can become too late. A refusal now also counts if the request has a valid write token, which needs no password check (`TestHasWriteTokenNeedsNoEarlierWrite` in internal/api). Without a write token, the node checks the password of at most one refused write a second, and a listener without users counts every refusal (`TestRefusedWriteWithAValidPasswordNeedsNoEarlierWrite`). That was found by reading, and not run on real nodes. A client that keeps sending a valid user with wrong passwords can take those checks, which leaves the earlier behavior.
