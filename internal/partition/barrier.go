@@ -68,6 +68,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 		applied.request.Watermark = max(applied.request.Watermark, previous.Watermark)
 	}
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
+	r.hasVersion7 = r.hasVersion7 || applied.clusterVersion >= topology.ClusterVersion7
 	if !r.hasVersion6 && applied.clusterVersion >= topology.ClusterVersion6 {
 		r.hasVersion6 = true
 		r.pairs.EnableVersion6()

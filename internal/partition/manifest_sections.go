@@ -54,6 +54,10 @@ const (
 	sectionUsualDelays
 	sectionPastSenders
 	sectionSenderStreams
+
+	// The sections below are those of topology.ClusterVersion7.
+
+	sectionCadences
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -77,6 +81,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionSenderStreams:      &r.senderStreams,
 		sectionSelections:         selectionSection{&r.selections},
 		sectionUsualDelays:        usualDelaySection{r},
+		sectionCadences:           cadenceSection{r},
 	}
 }
 

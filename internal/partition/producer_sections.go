@@ -43,3 +43,15 @@ func (s usualDelaySection) encode(encoder *wire.Encoder) {
 func (s usualDelaySection) decode(decoder *wire.Decoder) {
 	s.replica.producers.DecodeUsualDelays(decoder)
 }
+
+// cadenceSection is present in every checkpoint of a replica with hasVersion7.
+type cadenceSection struct{ replica *Replica }
+
+func (s cadenceSection) isEmpty() bool { return !s.replica.hasVersion7 }
+
+func (s cadenceSection) encode(encoder *wire.Encoder) { s.replica.producers.EncodeCadences(encoder) }
+
+func (s cadenceSection) decode(decoder *wire.Decoder) {
+	s.replica.hasVersion7 = true
+	s.replica.producers.DecodeCadences(decoder)
+}

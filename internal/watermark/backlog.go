@@ -26,6 +26,7 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 	if p.hasMissedReturn {
 		p.closeExpiredGaps(request, servingTime) // The gap of its absence may be outside the lateness window.
 	}
+	p.renewOlderGaps()
 	p.isInterrupted, p.isAwaited = true, true
 	p.catchUp.faultTime += served + outage
 	if !p.catchUp.hasFailed(request) {
@@ -37,6 +38,19 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 	p.credit, p.creditedAt = p.credit-int32(spent), min(p.creditedAt+spent, servingTime)
 	p.extendGapTimeouts(spent, p.getOldestInTransit(servingTime), servingTime)
 	p.extendGapTimeouts(max(outage-overdueAfter, 0), math.MinInt64, servingTime)
+}
+
+// renewOlderGaps is called for a fault. A sender that has begun to fill a gap from its end has not reached the older ones,
+// so those time out no sooner. That needs a whole missing scrape, of a producer without late ones.
+func (p *producer) renewOlderGaps() {
+	awaitedSince, maxStep := int64(math.MinInt64), p.getPeriod()+min(p.getPeriod()/2+p.getTimestampSpread(), overdueAfter)
+	for index := len(p.unsettled) - 1; p.lateWrites.usualDelay == 0 && index >= 0; index-- {
+		start, end := p.getScrape(index-1).timestamp, p.getScrape(index)
+		end.awaitedSince = max(end.awaitedSince, awaitedSince)
+		if start < p.backlogEnd && end.timestamp-start > maxStep && end.heardAt >= p.getScrape(index+1).heardAt {
+			awaitedSince = end.awaitedSince
+		}
+	}
 }
 
 // startBacklogAt is called when a producer that began during a fault sends a scrape before its first. Nothing
@@ -59,6 +73,7 @@ func (p *producer) updateBacklog(request Request, elapsed, servingTime int64) {
 	case p.catchUp.hasFailed(request):
 	case p.isAwaited:
 		p.extendBacklog(min(p.backlogEnd+elapsed, request.Clock))
+	case p.lateWrites.isMixed && p.catchUp.lag+p.lateWrites.usualDelay < request.Lateness*9/10: // Its lag varies, which looks like a catch-up.
 	case p.catchUp.isActive():
 		p.extendBacklog(p.catchUp.end + 1)
 	}
@@ -67,12 +82,14 @@ func (p *producer) updateBacklog(request Request, elapsed, servingTime int64) {
 
 // recordReturn follows recordHeard, for a write to the newest scrape or a newer one. If that is the first after a fault, and
 // overdue, the sender was in backoff.
-func (p *producer) recordReturn(servingTime int64) {
+func (p *producer) recordReturn(timestamp, clock, servingTime int64) {
 	if !p.isAwaited || p.getSilence(servingTime) >= maxHoldTimeout { // One late scrape is no return.
 		return
 	}
 	p.isAwaited = false
-	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+overdueAfter {
+	// A backoff can be shorter than the period, and then shows only in the timestamp.
+	isOverdue := p.lateWrites.usualDelay == 0 && clock-p.catchUp.usualLag-timestamp > overdueAfter+p.getTimestampSpread()
+	if silence := servingTime - p.newest.heardAt; isOverdue || p.isBackoff(silence) {
 		p.extendGapTimeouts(silence, p.getOldestUnlessPaused(p.newest.heardAt, servingTime), servingTime)
 		p.creditedAt = servingTime
 	}
@@ -85,7 +102,9 @@ func (p *producer) creditBacklogWrite(write Write, index int, gapLength, serving
 	if spread := p.getTimestampSpread(); spread > 0 && p.lastHeard-p.catchUp.usualLag-write.Timestamp <= spread+batchDeadline {
 		return // It is part of the current scrape.
 	}
-	p.recordGapWrite(write.Timestamp, servingTime)
+	if p.exceedsUsualDelay(write.Timestamp) {
+		p.lateWrites.excessEnd = servingTime + lagTolerance
+	}
 	if p.hasBacklog() && write.Timestamp > p.backlogEnd+p.getPeriod() {
 		return
 	}

@@ -20,7 +20,6 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 
 func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 	p.dropFutureScrape(request.Clock)
-	p.trackLongOutage(t.longOutageAt, t.servingTime)
 	p.recordStep(t.servingTime)
 	if request.LiveWatermark == 0 || t.isInHistory {
 		p.settleHistory(request.Watermark, t.servingTime)
@@ -30,7 +29,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 			p.laggingEnd = request.Clock
 		}
 	}
-	p.lateWrites.applyBarrier(request.Clock, elapsed, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
+	p.updateDelay(request, elapsed, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

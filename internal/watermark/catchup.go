@@ -94,7 +94,7 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 		c.start(c.usualLag, catchUpTimeout)
 		hasBacklog = true
 	default:
-		c.spendTime(max(elapsed-delay-uncounted, 0))
+		c.spendTime(max(elapsed-delay-uncounted, 0) * lagTolerance / p.getLagVariation()) // A gain shows once it exceeds the variation.
 	}
 	if hasBacklog || (c.isActive() && lag > request.getMaxUnprotectedLag()) {
 		c.end = p.newest.timestamp
@@ -131,7 +131,7 @@ func (p *producer) startCatchUpIfDisplaced(request Request, returnTime int64) {
 	maxLag, setback := request.getMaxUnprotectedLag(), c.lag-c.usualLag
 	isPushedOut := c.faultTime > 0 && c.lag > maxLag
 	switch {
-	case setback < -lagTolerance:
+	case setback < -p.getLagVariation():
 		c.start(0, catchUpTimeout)
 	case setback > lagTolerance && c.usualLag <= request.Lateness+lagTolerance, c.usualLag <= maxLag && isPushedOut && c.position < p.longFaultEnd:
 		c.start(c.usualLag, catchUpTimeout-returnTime)
@@ -149,7 +149,7 @@ func (p *producer) renewCatchUpGaps(servingTime int64) {
 		return
 	}
 	minTimestamp := int64(math.MinInt64)
-	if p.catchUp.lag <= p.lateWrites.usualDelay { // Mixed delays alone make the lag vary, which looks like a catch-up.
+	if p.lateWrites.isMixed || p.catchUp.lag <= p.lateWrites.usualDelay { // Mixed delays alone make the lag vary, which looks like a catch-up.
 		minTimestamp = p.getOldestUnlessPaused(servingTime-maxFaultHold, servingTime)
 	}
 	for index := 0; index <= len(p.unsettled) && p.getScrape(index-1).timestamp < p.catchUp.end; index++ {

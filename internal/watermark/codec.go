@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"panedb/internal/wire"
@@ -169,7 +170,52 @@ func (t *Tracker) DecodeUsualDelays(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		id, decoded := decoder.Uint64(), lateWrites{usualDelay: decoder.Varint(), interruptedAt: decoder.Varint()}
 		if index, found := t.indexes[id]; found {
+			decoded.assumeLateSeries()
 			t.producers[index].lateWrites = decoded
+		}
+	}
+}
+
+// EncodeCadences appends the state of cadence.go and the counts of delay.go. Only checkpoints of cluster version 7 have it.
+//
+//	cadences = count (id usualPause longestPause burstSize usualBurstSize interruptedAt hasDelay [isMixed totalCount lateCount repeatedCount])*
+//
+// The last three are float32 values.
+func (t *Tracker) EncodeCadences(encoder *wire.Encoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	encoder.Count(len(t.producers))
+	for index := range t.producers {
+		c, l := &t.producers[index].cadence, &t.producers[index].lateWrites
+		encoder.Uint64(t.producers[index].id)
+		encodeVarints(encoder, int64(c.usualPause), int64(c.longestPause), int64(c.burstSize), int64(c.usualBurstSize), l.interruptedAt)
+		if encoder.Bool(l.usualDelay != 0); l.usualDelay != 0 {
+			encoder.Bool(l.isMixed)
+			for _, count := range [...]float32{l.totalCount, l.lateCount, l.repeatedCount} {
+				encoder.Uint32(math.Float32bits(count))
+			}
+		}
+	}
+}
+
+// DecodeCadences must follow DecodeUsualDelays. Errors are left in decoder.
+func (t *Tracker) DecodeCadences(decoder *wire.Decoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for range decoder.Count() {
+		index, found := t.indexes[decoder.Uint64()]
+		if !found {
+			decoder.Failf("a cadence is that of no tracked producer")
+			return
+		}
+		p := &t.producers[index]
+		p.cadence = cadence{int32(decoder.Varint()), int32(decoder.Varint()), uint32(decoder.Varint()), uint32(decoder.Varint())}
+		l := &p.lateWrites
+		if l.interruptedAt = decoder.Varint(); decoder.Bool() {
+			l.isMixed = decoder.Bool()
+			for _, count := range [...]*float32{&l.totalCount, &l.lateCount, &l.repeatedCount} {
+				*count = math.Float32frombits(decoder.Uint32())
+			}
 		}
 	}
 }

@@ -3,59 +3,122 @@ package watermark
 import "math"
 
 // The series of one producer can have different delays, as those of a gateway do. Its late writes then never end, and
-// fill gaps as a backlog does. They show nothing about a gap that is older than the producer's usual delay, so only
-// writes that exceed that delay, or a pause of all writes, extend the timeout of such a gap. A delay here is the
-// producer's newest timestamp minus that of the write, which a queue that sends in order does not change.
+// fill gaps as a backlog does, so only writes that exceed its usual delay, or a pause of all writes, show a backlog.
+// A delay here is the producer's newest timestamp minus that of the write, which a queue that sends in order does not change.
+//
+// The timestamps of such a mixed producer show neither what is missing nor what has arrived: a late series fills the gap
+// of a current one, and leaves none itself. So each scrape of its backlog counts as a gap until it times out, and its
+// hold starts the usual delay before the first of them.
 
 const (
 	// A write exceeds the usual delay if it is later by 1/delayMarginDivisor of that.
 	delayMarginDivisor = 8
 	// The usual delay decreases by 1/delayDecayDivisor of the time in which a write could have confirmed it.
 	delayDecayDivisor = 16
+	// delayVariationDivisor gives the part of the usual delay by which the lag of a mixed producer varies.
+	delayVariationDivisor = 4
 )
 
-// lateWrites follows the writes that precede a producer's newest scrape. Only the first two fields are in checkpoints.
+// lateWrites follows the writes that precede a producer's newest scrape. The last three fields are not in checkpoints.
 type lateWrites struct {
 	// usualDelay is the highest recent delay that neither a long outage nor a pause of the producer explains.
 	usualDelay int64
 	// interruptedAt is the cluster clock at the end of the last of those.
 	interruptedAt int64
+	// The counts of recent timestamps decay within laggingWindow. lateCount has those of late series, and repeatedCount
+	// the ones among them that had the usual delay.
+	totalCount, lateCount, repeatedCount float32
+	// isMixed is the result of hasLateSeries at the last barrier, unless usualDelay is at the end of the lateness window.
+	isMixed bool
+
+	lastCounted int64 // timestamp
 	// pauseEnd is the serving time at the end of the last pause.
 	pauseEnd int64
 	// excessEnd is the serving time until which a write that exceeded usualDelay shows that a backlog is arriving.
 	excessEnd int64
-	// delayedFrom, if not 0, is the oldest timestamp that a long outage may have delayed, until the backlog has arrived.
-	delayedFrom int64
 }
 
 // recordDelay precedes every other use of a saved write. pause is the cluster clock's time since the producer's previous write.
-func (p *producer) recordDelay(timestamp, pause, clock, servingTime int64, followsFault bool) {
-	l, maxPause := &p.lateWrites, max(p.getPeriod()+overdueAfter, lagTolerance)
-	if followsFault { // A backoff is likely then, and can have lengthened the period.
-		maxPause = max(int64(p.interval)+overdueAfter, minHoldTimeout)
+func (p *producer) recordDelay(write Write, pause, clock, servingTime int64, followsFault bool) {
+	l, maxPause := &p.lateWrites, max(p.getUsualPause()+overdueAfter, lagTolerance)
+	if followsFault { // A backoff is likely then, and can be as long as the usual pause.
+		maxPause = minHoldTimeout
 	}
 	if pause > maxPause {
-		l.interruptedAt, l.pauseEnd = clock, servingTime
+		if l.interruptedAt = clock; pause > int64(max(p.cadence.usualPause, p.interval))+overdueAfter {
+			l.pauseEnd = servingTime
+		}
 	}
-	// Writes can precede the first barrier after an outage, which a newest scrape in the future then reveals.
-	if delay := p.newest.timestamp - timestamp; timestamp > l.interruptedAt && delay > maxExporterTimestampAge && !isFuture(p.newest.timestamp, clock) {
+	// Writes can precede the first barrier after an outage, which a step of the newest scrape then reveals.
+	followsOutage := p.newest.timestamp-p.steppedTo > p.getUsualPause()+maxBarrierGap || isFuture(p.newest.timestamp, clock)
+	switch delay := p.newest.timestamp - write.Timestamp; {
+	case delay > maxExporterTimestampAge && write.Timestamp > l.interruptedAt && !followsOutage:
+		p.countLateWrite(write, delay)
 		l.usualDelay = max(l.usualDelay, delay)
+	case delay <= -sameScrapeSpan && p.canConfirmDelay():
+		l.totalCount++
 	}
 }
 
-// recordGapWrite is called for a write into a gap.
-func (p *producer) recordGapWrite(timestamp, servingTime int64) {
-	if l := &p.lateWrites; p.newest.timestamp-timestamp > l.usualDelay+l.usualDelay/delayMarginDivisor {
-		l.excessEnd = servingTime + lagTolerance
+// canConfirmDelay reports whether a write with the usual delay would be from after the last interruption.
+func (p *producer) canConfirmDelay() bool {
+	return p.newest.timestamp-p.lateWrites.interruptedAt > p.lateWrites.usualDelay
+}
+
+// countLateWrite omits what the producer's gaps show anyway: a series that is also sent on time, and a slower queue.
+func (p *producer) countLateWrite(write Write, delay int64) {
+	l := &p.lateWrites
+	isSlowerQueue := !l.isMixed && isSameScrape(write.Timestamp, p.getScrape(0).timestamp) && p.isNextInTime(p.settled, write.Timestamp)
+	if write.Series == p.series || isSlowerQueue || isSameScrape(write.Timestamp, l.lastCounted) || !p.canConfirmDelay() {
+		return
 	}
+	l.totalCount, l.lateCount, l.lastCounted = l.totalCount+1, l.lateCount+1, write.Timestamp
+	if max(delay-l.usualDelay, l.usualDelay-delay) <= l.usualDelay/delayMarginDivisor {
+		l.repeatedCount++
+	}
+}
+
+func isSameScrape(a, b int64) bool { return max(a-b, b-a) < sameScrapeSpan }
+
+// hasLateSeries tells series that are always late from scrapes that are late now and then: the former have most
+// timestamps, or a constant delay. The first late write repeats no delay.
+func (l *lateWrites) hasLateSeries() bool {
+	return l.usualDelay > 0 && (2*l.lateCount >= max(l.totalCount, 4) || 2*l.repeatedCount >= max(l.lateCount-1, 1))
+}
+
+// assumeLateSeries stands in for the counts that checkpoints lack before cluster version 7.
+func (l *lateWrites) assumeLateSeries() {
+	l.totalCount, l.lateCount, l.repeatedCount, l.isMixed = 1, 1, 1, true
+}
+
+// updateDelay is called at each barrier, elapsed after the previous one. isInterrupted is set for a long outage, and during a history load.
+func (p *producer) updateDelay(request Request, elapsed int64, isInterrupted bool) {
+	l := &p.lateWrites
+	l.isMixed = l.hasLateSeries() && l.usualDelay < request.Lateness-lagTolerance
+	if isInterrupted {
+		l.interruptedAt = request.Clock
+	} else if p.canConfirmDelay() {
+		l.usualDelay = max(l.usualDelay-elapsed/delayDecayDivisor, 0)
+		kept := 1 - float32(elapsed)/float32(max(laggingWindow, elapsed))
+		l.totalCount, l.lateCount, l.repeatedCount = kept*l.totalCount, kept*l.lateCount, kept*l.repeatedCount
+	}
+}
+
+// exceedsUsualDelay takes the timestamp of a write.
+func (p *producer) exceedsUsualDelay(timestamp int64) bool {
+	return p.newest.timestamp-timestamp > p.lateWrites.usualDelay+p.lateWrites.usualDelay/delayMarginDivisor
 }
 
 // getOldestInTransit returns the timestamp from which samples may still arrive, as far as the writes into gaps show.
 func (p *producer) getOldestInTransit(servingTime int64) int64 {
-	if l := &p.lateWrites; l.usualDelay > 0 && servingTime >= l.excessEnd {
+	switch l := &p.lateWrites; {
+	case l.usualDelay == 0 || servingTime < l.excessEnd:
+		return math.MinInt64
+	case l.isMixed:
+		return Unbounded // Its hold covers the usual delay.
+	default:
 		return p.newest.timestamp - l.usualDelay
 	}
-	return math.MinInt64
 }
 
 // getOldestUnlessPaused is getOldestInTransit if all writes have not paused since the serving time start, and otherwise covers every gap.
@@ -66,33 +129,32 @@ func (p *producer) getOldestUnlessPaused(start, servingTime int64) int64 {
 	return p.getOldestInTransit(servingTime)
 }
 
-// trackLongOutage is called at each barrier, before recordStep. longOutageAt is that of the Tracker.
-func (p *producer) trackLongOutage(longOutageAt, servingTime int64) {
-	switch l := &p.lateWrites; {
-	case !p.hasBacklog() && !p.isAwaited:
-		l.delayedFrom = 0
-	case l.delayedFrom == 0 && l.usualDelay > 0 && p.isAwaited && longOutageAt > p.lastHeard:
-		l.delayedFrom, l.pauseEnd = p.steppedTo-l.usualDelay, servingTime
-	}
-}
+// hasHiddenGaps reports whether a scrape that looks complete counts as a gap.
+func (p *producer) hasHiddenGaps() bool { return p.lateWrites.isMixed && p.hasBacklog() }
 
-// getMixedDelayHold protects the most delayed series after a long outage. Those of the others can leave no gap.
-func (p *producer) getMixedDelayHold(request Request, servingTime int64) int64 {
-	switch l := &p.lateWrites; {
-	case l.delayedFrom == 0 || !p.mayReturn(servingTime):
+// getMixedDelayHold is getHold for the most delayed series. Unless a long fault has delayed them, it leaves a fifth of the
+// lateness window, so that a short fault does not age the watermark.
+func (p *producer) getMixedDelayHold(request Request) int64 {
+	l, position := &p.lateWrites, p.newest.timestamp
+	if !l.isMixed || request.LiveWatermark == 0 {
 		return Unbounded
-	case servingTime-l.pauseEnd < maxGapTimeout:
-		return request.getRefusalLimit(l.delayedFrom)
-	default:
-		return request.getRefusalLimit(max(l.delayedFrom, p.getOldestInTransit(servingTime), p.settled.timestamp-l.usualDelay))
 	}
+	delay := min(l.usualDelay+l.usualDelay/delayMarginDivisor, request.Lateness*4/5-p.catchUp.usualLag)
+	if p.hasBacklog() && p.settled.timestamp < p.longFaultEnd {
+		delay = max(delay, l.usualDelay)
+	}
+	if delay <= 0 {
+		return Unbounded
+	} else if p.hasHoldingGap(request) {
+		position = p.settled.timestamp
+	}
+	return request.getRefusalLimit(position - delay)
 }
 
-// applyBarrier takes the time since the previous barrier. isInterrupted is set for a long outage, and during a history load.
-func (l *lateWrites) applyBarrier(clock, elapsed int64, isInterrupted bool) {
-	if isInterrupted {
-		l.interruptedAt = clock
-	} else if clock-l.interruptedAt > l.usualDelay {
-		l.usualDelay = max(l.usualDelay-elapsed/delayDecayDivisor, 0)
+// getLagVariation returns how far the producer's lag can vary while its sender is not behind.
+func (p *producer) getLagVariation() int64 {
+	if !p.lateWrites.isMixed {
+		return lagTolerance
 	}
+	return max(min(p.lateWrites.usualDelay, laggingWindow)/delayVariationDivisor, lagTolerance)
 }

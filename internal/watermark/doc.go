@@ -16,7 +16,7 @@
 // A fault is any time in which panedb may have been unable to take a sender's samples; see fault.go.
 // An outage is a fault in which a partition takes no writes. gaps.go finds the samples that are missing,
 // backlog.go those that a fault may have delayed, catchup.go the producers that gain on the clock, delay.go
-// the series that are always late, and hold.go the watermark that still accepts their samples.
+// the series that are always late, cadence.go the usual pauses, and hold.go the watermark that still accepts their samples.
 //
 // docs/epochs.md states the rules.
 package watermark

@@ -149,14 +149,16 @@ func (f *fleet) stopCluster(duration int64) {
 // restoreTrackers replaces each tracker with its checkpoint.
 func (f *fleet) restoreTrackers() {
 	for i := range f.trackers {
-		var longFaults, catchUps, delays wire.Encoder
+		var longFaults, catchUps, delays, cadences wire.Encoder
 		f.trackers[i].EncodeCatchUps(&catchUps)
 		f.trackers[i].EncodeLongFaults(&longFaults)
 		f.trackers[i].EncodeUsualDelays(&delays)
+		f.trackers[i].EncodeCadences(&cadences)
 		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
 		if !f.hasLegacyNodes {
 			f.trackers[i].DecodeCatchUps(wire.NewDecoder(catchUps.Bytes))
 			f.trackers[i].DecodeUsualDelays(wire.NewDecoder(delays.Bytes))
+			f.trackers[i].DecodeCadences(wire.NewDecoder(cadences.Bytes))
 		}
 		if len(longFaults.Bytes) > 0 {
 			f.trackers[i].DecodeLongFaults(wire.NewDecoder(longFaults.Bytes))

@@ -48,7 +48,7 @@ func (p *producer) isOnSchedule(step, elapsed int64) bool {
 
 // isContiguous reports whether nothing is missing from p.settled up to and including next.
 func (p *producer) isContiguous(next scrape) bool {
-	return next.timestamp == p.settled.timestamp || (p.isNextInTime(p.settled, next.timestamp) && next.samples >= p.getScrapeSize())
+	return next.timestamp == p.settled.timestamp || (!p.hasHiddenGaps() && p.isNextInTime(p.settled, next.timestamp) && next.samples >= p.getScrapeSize())
 }
 
 func (p *producer) hasGap() bool { return len(p.unsettled) > 0 || !p.isContiguous(p.newest) }
@@ -107,6 +107,9 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		if write.Timestamp > p.settled.timestamp-sameScrapeSpan {
 			p.settled.add(write, servingTime)
 		}
+		if p.hasHiddenGaps() {
+			p.creditBacklogWrite(write, 0, p.measureGap(0, 0), servingTime)
+		}
 		return
 	}
 	p.evictCompleteScrape()
@@ -123,6 +126,9 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	}
 	if hasBegun {
 		next.add(write, servingTime)
+		if p.hasHiddenGaps() && p.exceedsUsualDelay(write.Timestamp) { // A slower queue may have reached it.
+			next.awaitedSince = servingTime
+		}
 	} else {
 		p.splitGap(p.getScrape(index-1).timestamp, write.Timestamp, next.timestamp)
 		inserted := scrape{timestamp: write.Timestamp, awaitedSince: next.awaitedSince}
@@ -204,6 +210,9 @@ func (p *producer) measureGap(index int, sampleCount uint32) int64 {
 // the serving time, so its gaps are final and its silences are measured in event time.
 func (p *producer) settleHistory(watermark, servingTime int64) {
 	p.settled, p.unsettled = p.newest, nil
+	if p.lastGap != 0 && p.arrivalGap >= max(p.lastGap/resumptionFactor, sameScrapeSpan) && watermark-p.newest.timestamp < laggingWindow {
+		return // Its sender has waited for that scrape, so it is live, with a delay.
+	}
 	p.heardAt = min(p.heardAt, servingTime-(watermark-p.newest.timestamp))
 	p.steppedAt = min(p.steppedAt, p.heardAt)
 }

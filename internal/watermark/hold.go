@@ -3,7 +3,11 @@ package watermark
 // getHold returns the highest watermark that accepts every sample that the producer may be about
 // to send, or Unbounded if there is none.
 func (p *producer) getHold(request Request, now, servingTime int64) int64 {
-	return min(p.getScrapeHold(request, now, servingTime), p.getMixedDelayHold(request, servingTime))
+	hold := p.getScrapeHold(request, now, servingTime)
+	if hold == Unbounded {
+		return hold
+	}
+	return min(hold, p.getMixedDelayHold(request))
 }
 
 // getScrapeHold is getHold for a producer whose series have one delay.

@@ -1,7 +1,6 @@
 package watermark
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,24 +8,29 @@ import (
 
 // These tests are expected failures: each requires the wrong result of an open bug, and fails once that is fixed.
 
-// The watermark goes on for half a lateness window while one partition is down. The correct result is no refusal.
-func TestPartialOutageRefusesTheMostDelayedSeries(t *testing.T) {
+// The two senders have different series of one producer, and are 2 minutes apart. The correct result is no refusal.
+func TestPauseOfASenderCloseBehindAnotherRefusesItsHistory(t *testing.T) {
 	t.Parallel()
-	f := newLiveFleet(4)
-	f.random = rand.New(rand.NewPCG(0, 5))
-	f.addGateway(queueSender{id: 100, rate: 100, backoff: second}, 8*minute, true)
-	f.run(11 * minute)
-	f.isDown[0] = true
-	f.run(12 * minute)
-	f.isDown[0] = false
-	f.run(5 * minute)
-	require.True(t, f.refusedIDs[100], "unexpected pass")
+	f := newFleet()
+	senders := f.addSenders(2, sender{interval: 15 * second, next: startClock - 10*hour, speed: 1000})
+	senders[1].id, senders[1].next = senders[0].id, senders[0].next-2*minute
+	f.run(10 * second)
+	require.Empty(t, f.refusedIDs)
+	senders[1].resumeAt = f.clock + 5*second
+	f.run(10 * second)
+	require.NotEmpty(t, f.refusedIDs, "unexpected pass")
 }
 
-// The sender fills only later gaps for 188 s, in random order. The correct result is no refusal.
-func TestFaultsAfterAPauseRefuseABacklogInRandomOrder(t *testing.T) {
+// The outage is 12 minutes, and the queue drains at 1.05 times the scrape rate. The correct result is no refusal.
+func TestSlowBacklogOfALateSeriesWithALongIntervalIsRefused(t *testing.T) {
 	t.Parallel()
-	require.True(t, isRefusedAfterPause(518, true), "unexpected pass")
+	f := newLiveFleet(4)
+	s := f.addGateway(queueSender{id: 100, order: seriesBySeries, rate: 1.05, backoff: 30 * second}, 1, false)
+	s.devices = []device{{}, {}, {delay: 5 * minute}, {delay: 5 * minute}}
+	f.run(1156 * second)
+	f.stopCluster(12 * minute)
+	f.run(20 * minute)
+	require.True(t, f.refusedIDs[100], "unexpected pass")
 }
 
 // The correct result is at most a minute.

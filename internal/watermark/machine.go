@@ -205,7 +205,9 @@ func (m *Machine) trackBacklog(observation Observation, median int64) {
 	// The age is negative for a hold that is ahead of the clock, whose sender may still need it for its next scrape.
 	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock+m.config.Lateness/2)
 	isGaining := holdAge < m.holdAge-batchDeadline
-	isProtected := median < observation.Clock-catchUpAge || m.isDelayedByFault(observation)
+	// The variation of a hold can hide a gain. The partitions measure each producer's own, and report those without one as slow.
+	isHeld := observation.Progress.hold < observation.Clock
+	isProtected := median < observation.Clock-catchUpAge || m.isDelayedByFault(observation) || isHeld
 	if m.state.LiveWatermark == 0 {
 		isProtected = !observation.Progress.hasCurrentMajority(observation.Clock) || m.faults.isOpen // All history precedes the last fault.
 	}

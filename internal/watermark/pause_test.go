@@ -105,6 +105,28 @@ func TestFaultsAfterAPauseRefuseNoFurtherBacklog(t *testing.T) {
 	}
 }
 
+// The backoffs of both senders are no longer than their scrape intervals.
+func TestBackoffWithinTheIntervalIsNoIdleTime(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{284, 518} {
+		assert.False(t, isRefusedAfterPause(seed, true), "seed %d", seed)
+	}
+}
+
+// The producer is 9 minutes behind, and has sent one live scrape when the cluster becomes current.
+func TestDelayedProducerIsAwaitedAfterAnOutageAtTheEndOfAHistoryLoad(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	f.addSenders(6, sender{interval: 15 * second, next: startClock - 15*minute, speed: 3000})
+	delayed := f.addSenders(1, sender{interval: 15 * second, skew: -9 * minute, speed: 3000})[0]
+	delayed.next = startClock - 15*minute + 3*second
+	f.run(16 * second)
+	f.stopCluster(75 * second)
+	delayed.resumeAt = f.clock + 55*second
+	f.run(3 * minute)
+	assert.Empty(t, f.refusedIDs)
+}
+
 // Two senders have different series of one producer, and send a minute in each request.
 func TestSenderOfHistoryThatTrailsAnotherMayPause(t *testing.T) {
 	t.Parallel()

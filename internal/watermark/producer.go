@@ -32,6 +32,7 @@ type producer struct {
 	backlogEnd int64
 	catchUp    catchUp
 	lateWrites lateWrites
+	cadence    cadence
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
 	recoveryEnd  int64
 	firstSeen    int64 // event time
@@ -243,14 +244,15 @@ func (p *producer) learnInterval(gap, elapsed int64) {
 }
 
 // recordStep is called at each barrier. A step counts as its longest gap between timestamps, so that
-// bursts do not lengthen the period. One that outran the clock is skipped if a backlog may still fill it.
+// bursts do not lengthen the period. A backlog may still fill a step, so it counts only
+// while the period is unknown, and if it did not outrun the clock.
 func (p *producer) recordStep(servingTime int64) {
 	step := p.newest.timestamp - p.steppedTo
 	if step == 0 {
 		return
 	}
 	isLive := step <= min(servingTime-p.steppedAt+steadyMaxDrift, maxInterval)
-	if isLive || !p.hasBacklog() {
+	if !p.hasBacklog() || isLive && p.steps[len(p.steps)/2-1] == 0 {
 		copy(p.steps[1:], p.steps[:])
 		p.steps[0] = p.longestGap
 		p.updateLongStep()

@@ -86,7 +86,8 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 		if write.IsRefused {
 			continue
 		}
-		p.recordDelay(write.Timestamp, pause, t.clock, t.servingTime, len(t.faultHolds) > 0)
+		p.recordDelay(write, pause, t.clock, t.servingTime, len(t.faultHolds) > 0)
+		p.cadence.recordWrite(write, pause, len(t.faultHolds) > 0)
 		p.resumeAfterPause(write.Timestamp, pause, t.servingTime)
 		t.observeSaved(p, write, now)
 	}
@@ -108,7 +109,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	if write.Timestamp > p.newest.timestamp-sameScrapeSpan {
 		t.confirmResumption(p, write.Timestamp)
 		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0, t.isMostlyServing(t.clock))
-		p.recordReturn(t.servingTime)
+		p.recordReturn(write.Timestamp, t.clock, t.servingTime)
 	}
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now, t.entryCount)
@@ -167,7 +168,7 @@ func (t *Tracker) releaseUnusedMemory() {
 	}
 }
 
-// CountProducers returns the number of tracked producers, each of which takes about 400 bytes.
+// CountProducers returns the number of tracked producers, each of which takes about 550 bytes.
 func (t *Tracker) CountProducers() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -9,4 +9,10 @@
 - **Failed:** applying the first fix to every producer with uneven timestamps. Four more of 1,000 gateways lost a sample, and one of 1,000 senders after a pause.
 - **Measured:** with intervals of 15 and 30 s and a fault about every 56 s, the watermark stays within 30 s; it had reached 1,202 s. Of 1,000 such exporters under random faults, the same 2 lose a sample before and after.
 - **Tests:** `TestRecurringFaultsDoNotHoldTheWatermarkForExporterTimestamps`, `TestBacklogOfAnExporterWithItsOwnTimestampsIsAcceptedDuringRecurringFaults`.
-- **Left:** the wait for its first scrape after each fault still counts as a backoff, so faults that are about as frequent as its scrapes can still stop the watermark.
+
+## Faults as frequent as its scrapes
+
+- **Cause:** the wait for its first scrape after each fault still counted as a backoff. Of 500 simulated exporters under 30 faults, 122 stopped the watermark for over 5 minutes.
+- **Fix:** `cadence.go` measures the pause between a producer's writes, and the samples between two pauses, while there is no fault. A silence of the usual length is a backoff only if samples of the last three scrapes are missing. One of the 500 is left.
+- **Failed:** the pause alone, which is the undone fix again: 43 of 300 growing backlogs were refused, instead of 9. Comparing the size of the last burst of writes, since a fault splits a burst. Looking for a long gap, since part of a scrape hides it.
+- **Test:** `TestFaultsAsFrequentAsItsScrapesDoNotHoldTheWatermarkForAnExporter`.

@@ -34,7 +34,7 @@ The earlier simulations with `-seeds 1000` refuse nothing, before and after. See
 
 - Delays of over about 8 minutes still age the watermark, since the timeout of a gap takes them past the lateness window.
 - A gateway with few series, under 20 faults in 10 minutes. Its ordinary pauses equal a sender's backoff after each. With 10, 5 and 3 series, the watermark is over 30 s old in 6, 17 and 17 of 40 seeds, and up to 774 s; before, in 32, 23 and 21.
-- The 72 histories, such as `TestPartialOutageRefusesTheMostDelayedSeries`. In three that were traced, the delay and a partial outage, or a series of short outages, exceed the window before any hold starts. Holding from the usual delay at all times would fix those, but a fifth of late scrapes would then stop the watermark at every fault.
+- The 72 histories. [A later change](../late-series.md) accepts them all, and replaces the hold after a long outage.
 
 **Tests:** `TestShortFaultsDoNotHoldTheWatermarkForSeriesWithMixedDelays`, `TestBacklogOfSeriesWithMixedDelaysIsAcceptedInAnyOrder`, `TestWatermarkIsCurrentSoonAfterTwentyShortFaults`, `TestCheckpointKeepsUsualDelaysFromVersion6`; `TestMostDelayedSeriesIsAcceptedAfterALongOutage` for the opposite mistake.
 

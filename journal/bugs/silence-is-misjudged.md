@@ -28,7 +28,7 @@ That left an outage between the first and the second scrape. Until the second, t
 - **Third fix:** `pause.go`. If nothing has arrived since the first 100 s of a silence, the next scrape in order ends it, and the sender has the protection of any other. Its 9 minutes start at its last write, not at the faults during its pause. A producer that has written nothing since its newest scrape keeps its gaps for that time, and the gap of a long pause starts an interval after its last scrape.
 - **Failed:** replacing the second fix by the third. A sender whose older scrapes had kept arriving then lost its one time to return, and its backlog. Both stay.
 - **Failed:** keeping the gaps of every silent producer for 9 minutes. 346 of 600 histories of leaving producers then had an old watermark.
-- **Measured:** of 1,000 random senders that pause and then meet faults (`isRefusedAfterPause`), 60 lost samples before, and 3 do now. Seed 518 does so only because of the faults: it fills only later gaps for 188 s, in random order, and the oldest times out.
+- **Measured:** of 1,000 random senders that pause and then meet faults (`isRefusedAfterPause`), 60 lost samples before, and 3 do now. Seed 518 does so only because of the faults: it fills only later gaps for 188 s, in random order, and the oldest times out. [That was fixed later](newest-first-backlog-is-refused.md#after-recurring-faults).
 - **Cost:** of 1,000 seeds of `measureAgeWithLeavingProducers`, 72 instead of 62 have a watermark over a minute old; the oldest stays at 554 s. A producer that ends with one scrape after a pause holds the watermark for up to 9 minutes while faults recur.
 - **Tests:** `pause_test.go`, and `TestLateScrapeAfterAPauseHoldsTheWatermarkThroughRecurringFaults`. Two tests required that such a scrape holds for at most 100 s. They keep their limits for a producer whose older scrapes keep arriving.
 
