@@ -27,8 +27,8 @@ Four other causes showed in the traces:
 
 - The usual delay decayed during a slow catch-up, when no write could confirm it.
 - It was never learned if the late series made the producer's ordinary pause look like an interruption.
-- The coordinator gave up all holds if the lowest had not gained for 10 minutes, and the variation of that hold hid a gain. It now does so only for holds that are ahead of the clock; the partitions report slow producers anyway.
-- The lag of a mixed producer varies by a minute. That hid its gain, and looked like a catch-up that never ended.
+- The coordinator gave up all holds if the lowest had not gained for 10 minutes, and the variation of that hold hid a gain. It now does so only for slow producers, which the partitions report, and for holds that are ahead of the clock. Without the former, a majority that keeps falling behind was followed for good (`TestMajorityThatKeepsFallingBehindTimesOut`).
+- The lag of a mixed producer varies by a minute. That hid its gain, and looked like a catch-up that never ended. It now has about 6 times its usual delay to gain, at most an hour, so one that never does holds the watermark for that long after a long outage.
 
 ## Measured
 

@@ -206,7 +206,7 @@ func (m *Machine) trackBacklog(observation Observation, median int64) {
 	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock+m.config.Lateness/2)
 	isGaining := holdAge < m.holdAge-batchDeadline
 	// The variation of a hold can hide a gain. The partitions measure each producer's own, and report those without one as slow.
-	isHeld := observation.Progress.hold < observation.Clock
+	isHeld := observation.Progress.hasSamples && observation.Progress.getHoldWithoutSlowProducers() < observation.Clock
 	isProtected := median < observation.Clock-catchUpAge || m.isDelayedByFault(observation) || isHeld
 	if m.state.LiveWatermark == 0 {
 		isProtected = !observation.Progress.hasCurrentMajority(observation.Clock) || m.faults.isOpen // All history precedes the last fault.

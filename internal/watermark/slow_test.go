@@ -95,3 +95,16 @@ func TestProducerThatWasFallingBehindBeforeAShortFaultHoldsNothing(t *testing.T)
 	f.run(10 * minute)
 	require.LessOrEqual(t, f.maxAge, 30*second)
 }
+
+// It is 9 minutes behind when a short fault comes, and writes are fast.
+func TestMajorityThatKeepsFallingBehindTimesOut(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(3)
+	for _, s := range f.addSenders(7, sender{interval: 5 * second, speed: 0.9}) {
+		s.next = f.clock - 9*minute
+	}
+	f.run(2 * minute)
+	f.stopCluster(5 * second)
+	f.run(hour)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
