@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -307,9 +308,9 @@ func (c *converter) addFiles(ctx context.Context, run *sampleRun, converted conv
 func (r *installRun) installBackup(ctx context.Context, runs []*sampleRun) (err error) {
 	run, backup := runs[0], r.backup
 	unfinishedIDs := run.plan.UnfinishedIDs
-	isResumed := slices.Contains(unfinishedIDs, r.restoreID)
+	isResumed := slices.Contains(unfinishedIDs, r.restoreID) || r.claim.HistoryID != "" // The claim outlasts the leases.
 	// Only the samples of an earlier release's backup without a watermark show where its slowest sender continues.
-	if epoch := run.epoch; r.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 ||
+	if epoch := run.epoch; r.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 && !isResumed ||
 		epoch.PartitionCount != len(backup.Partitions) || epoch.LabelSettings != backup.LabelSettings ||
 		!isResumed && backup.ClusterVersion < topology.ClusterVersion6 && findLastBarrier(backup).Watermark == 0 {
 		return nil
@@ -337,6 +338,9 @@ func (r *installRun) installBackup(ctx context.Context, runs []*sampleRun) (err 
 	for index, run := range runs {
 		if run.options.restoreID = r.restoreID; index > 0 {
 			run.epoch, run.plan, err = run.fetchPlan(ctx)
+		}
+		if r.claim.HistoryID != "" && run.plan.Adoption.RestoreID == 0 && !slices.Contains(run.plan.UnfinishedIDs, r.restoreID) {
+			run.plan.Adoption = recording.Adoption{RestoreID: r.restoreID, LastDeletionID: math.MaxUint64} // An earlier run has finished the tenant.
 		}
 		if err != nil {
 			return err

@@ -5,4 +5,4 @@
 - **Cause:** Without a lease the rerun took the cluster for one with samples of its own, and sent the backup's unstored points. Those have the deleted share.
 - **Fix:** If the claim shows an earlier run, and the cluster has adopted the rules at this backup's watermark, the rerun omits those points.
 - **Test:** `TestRerunAfterTheLastWriteOfARestoreKeepsThePointsThatTheClusterHasComputed`.
-- **Limit:** Such a rerun still goes by samples, also after a restore by files.
+- **Also fixed:** After a restore by files, such a rerun sent the whole backup again by samples, which takes weeks at full size. The claim now shows that the install is that of this restore. `TestFaultAtEachStepOfAnInstallLosesNothing` no longer exempts that step.

@@ -209,7 +209,7 @@ func TestFaultAtEachStepOfAnInstallLosesNothing(t *testing.T) {
 						}
 					}
 					output := s.requireCommand(target, "restore", s3Target)
-					require.True(t, fault == "a sender writes" || step == "finish" || strings.Contains(output, "Installed 6 partitions"), output)
+					require.True(t, fault == "a sender writes" || strings.Contains(output, "Installed 6 partitions"), output)
 				}
 				require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 				finishDeletion(t, target)
