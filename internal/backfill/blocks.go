@@ -84,6 +84,12 @@ func (b block) isFromWholeHead() bool {
 	return !b.Compaction.FromOutOfOrder() && !b.Compaction.FromStaleSeries() && !b.Compaction.FromSelectedSeries()
 }
 
+// isInDataDirectory reports whether a block is beside the write-ahead log of a server. Any other can be one that promtool has built from a text file.
+func isInDataDirectory(blockPath string) bool {
+	_, err := os.Stat(filepath.Join(blockPath, "..", walDirectoryName))
+	return err == nil
+}
+
 // getBlockEnd returns the time from which Prometheus reads its write-ahead log.
 func getBlockEnd(blocks []block) int64 {
 	end := int64(math.MinInt64)
@@ -115,7 +121,7 @@ func listBlockUnits(ctx context.Context, directory string, externalLabels map[st
 		for start := minTime; start <= maxTime; start += blockUnitWidth {
 			timed = append(timed, timedUnit{start: start, unit: unit{
 				key: fmt.Sprint(b.ULID, "@", start, labels.FromMap(from.addedLabels)), source: from,
-				minTime: start, maxTime: min(start+blockUnitWidth-1, maxTime), isWhole: b.isFromWholeHead(),
+				minTime: start, maxTime: min(start+blockUnitWidth-1, maxTime), isWhole: b.isFromWholeHead() && isInDataDirectory(b.path),
 				read: func(visit func(backup.Series) error) error {
 					return readBlock(b.path, start, start+blockUnitWidth-1, addLabels(from.addedLabels, visit))
 				},

@@ -32,7 +32,7 @@ type unit struct {
 	source source
 	// minTime and maxTime bound the samples of a block or of a write-ahead log. Both are 0 for a text file.
 	minTime, maxTime int64
-	// isWhole is false for a text file, and for a block of only some of the samples in its time range.
+	// isWhole reports that the unit has all samples that a server has in its time range, but for those of units that overlap it.
 	isWhole bool
 	// read calls visit for each series. visit does not keep the slices.
 	read func(visit func(backup.Series) error) error

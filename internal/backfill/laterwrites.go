@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -32,22 +33,32 @@ type laterWrites struct {
 	samples map[chunks.HeadSeriesRef]map[int64]loggedSample
 }
 
-// readLaterWrites returns those samples of the log in logDirectory.
-func readLaterWrites(logDirectory string) (all []backup.Series, _ error) {
+// readLaterWrites returns those samples of a data directory that its out-of-order log still has. The others are in blocks, with their own tombstones.
+func readLaterWrites(directory string) (all []backup.Series, _ error) {
 	writes := laterWrites{
 		decoder: record.NewDecoder(nil, slog.New(slog.DiscardHandler)),
 		deleted: map[chunks.HeadSeriesRef]tombstones.Intervals{}, samples: map[chunks.HeadSeriesRef]map[int64]loggedSample{},
 	}
+	logDirectory, uncompacted := filepath.Join(directory, walDirectoryName), map[chunks.HeadSeriesRef][]int64{}
 	err := visitRecords(logDirectory, writes.addRecord)
-	seriesLabels := map[chunks.HeadSeriesRef]labels.Labels{}
 	if err == nil && len(writes.samples) > 0 {
+		err = visitRecords(filepath.Join(directory, wlog.WblDirName), func(encoded []byte) error {
+			return writes.visitSamples(encoded, func(reference chunks.HeadSeriesRef, timestamp int64, _ loggedSample) {
+				if _, isLater := writes.samples[reference][timestamp]; isLater {
+					uncompacted[reference] = append(uncompacted[reference], timestamp)
+				}
+			})
+		})
+	}
+	seriesLabels := map[chunks.HeadSeriesRef]labels.Labels{}
+	if err == nil && len(uncompacted) > 0 {
 		err = visitRecords(logDirectory, func(encoded []byte) error {
 			if writes.decoder.Type(encoded) != record.Series {
 				return nil
 			}
 			created, err := writes.decoder.Series(encoded, nil)
 			for _, series := range created {
-				if len(writes.samples[series.Ref]) > 0 {
+				if len(uncompacted[series.Ref]) > 0 {
 					seriesLabels[series.Ref] = series.Labels
 				}
 			}
@@ -55,7 +66,7 @@ func readLaterWrites(logDirectory string) (all []backup.Series, _ error) {
 		})
 	}
 	for _, reference := range slices.Sorted(maps.Keys(seriesLabels)) {
-		series := backup.Series{Labels: seriesLabels[reference], Timestamps: slices.Sorted(maps.Keys(writes.samples[reference]))}
+		series := backup.Series{Labels: seriesLabels[reference], Timestamps: slices.Compact(slices.Sorted(slices.Values(uncompacted[reference])))}
 		for _, timestamp := range series.Timestamps {
 			sample := writes.samples[reference][timestamp]
 			series.Values, series.Histograms = append(series.Values, sample.value), append(series.Histograms, sample.histogram)
@@ -69,37 +80,42 @@ func readLaterWrites(logDirectory string) (all []backup.Series, _ error) {
 }
 
 func (w *laterWrites) addRecord(encoded []byte) error {
-	kind := w.decoder.Type(encoded)
-	if kind != record.Tombstones && len(w.deleted) == 0 {
-		return nil
-	}
-	switch kind {
-	case record.Tombstones:
-		stones, err := w.decoder.Tombstones(encoded, nil)
-		for _, stone := range stones {
-			reference := chunks.HeadSeriesRef(stone.Ref)
-			for _, interval := range stone.Intervals {
-				w.deleted[reference] = w.deleted[reference].Add(interval)
-				maps.DeleteFunc(w.samples[reference], func(timestamp int64, _ loggedSample) bool { return interval.InBounds(timestamp) })
-			}
+	if w.decoder.Type(encoded) != record.Tombstones {
+		if len(w.deleted) == 0 {
+			return nil
 		}
-		return err
+		return w.visitSamples(encoded, w.addSample)
+	}
+	stones, err := w.decoder.Tombstones(encoded, nil)
+	for _, stone := range stones {
+		reference := chunks.HeadSeriesRef(stone.Ref)
+		for _, interval := range stone.Intervals {
+			w.deleted[reference] = w.deleted[reference].Add(interval)
+			maps.DeleteFunc(w.samples[reference], func(timestamp int64, _ loggedSample) bool { return interval.InBounds(timestamp) })
+		}
+	}
+	return err
+}
+
+// visitSamples ignores a record of another kind.
+func (w *laterWrites) visitSamples(encoded []byte, visit func(chunks.HeadSeriesRef, int64, loggedSample)) error {
+	switch w.decoder.Type(encoded) {
 	case record.Samples, record.SamplesV2:
 		samples, err := w.decoder.Samples(encoded, nil)
 		for _, sample := range samples {
-			w.addSample(sample.Ref, sample.T, loggedSample{value: sample.V})
+			visit(sample.Ref, sample.T, loggedSample{value: sample.V})
 		}
 		return err
 	case record.HistogramSamples, record.CustomBucketsHistogramSamples, record.HistogramSamplesV2:
 		samples, err := w.decoder.HistogramSamples(encoded, nil)
 		for _, sample := range samples {
-			w.addSample(sample.Ref, sample.T, loggedSample{histogram: clearChunkHint(sample.H.ToFloat(nil))})
+			visit(sample.Ref, sample.T, loggedSample{histogram: clearChunkHint(sample.H.ToFloat(nil))})
 		}
 		return err
 	case record.FloatHistogramSamples, record.CustomBucketsFloatHistogramSamples, record.FloatHistogramSamplesV2:
 		samples, err := w.decoder.FloatHistogramSamples(encoded, nil)
 		for _, sample := range samples {
-			w.addSample(sample.Ref, sample.T, loggedSample{histogram: clearChunkHint(sample.FH)})
+			visit(sample.Ref, sample.T, loggedSample{histogram: clearChunkHint(sample.FH)})
 		}
 		return err
 	}

@@ -82,7 +82,7 @@ func readWAL(directory string, blocks []block, visit func(backup.Series) error) 
 	// The log is read again before the upload, during which a running Prometheus can truncate it.
 	var laterSeries []backup.Series
 	if hasOutOfOrderLog(directory) {
-		if laterSeries, err = readLaterWrites(filepath.Join(directory, walDirectoryName)); err != nil {
+		if laterSeries, err = readLaterWrites(directory); err != nil {
 			return describe(err)
 		}
 	}

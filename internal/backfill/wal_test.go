@@ -122,3 +122,36 @@ func TestLogKeepsTheOutOfOrderSamplesThatFollowTheirDeletion(t *testing.T) {
 	expected := map[int64]float64{100: 2, 200: 2, 280: 2, 300: 1}
 	require.Equal(t, map[string]map[int64]float64{"load": expected, "latency": expected}, samples)
 }
+
+// The second deletion is only in the tombstones of the blocks, and the write-ahead log still has the first, and the later sample.
+func TestLogRevivesNoLaterWriteThatWasDeletedFromItsBlock(t *testing.T) {
+	const blockEnd = 120 * 60_000
+	directory, options := t.TempDir(), tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow = blockEnd
+	database, err := tsdb.Open(directory, nil, nil, options, nil)
+	require.NoError(t, err)
+	database.DisableCompactions()
+	appendSamples := func(name string, timestamps ...int64) {
+		for _, timestamp := range timestamps {
+			appender := database.Appender(t.Context())
+			_, err := appender.Append(0, labels.FromStrings("__name__", name), timestamp, 1)
+			require.NoError(t, errors.Join(err, appender.Commit()))
+		}
+	}
+	secret := labels.MustNewMatcher(labels.MatchEqual, "__name__", "secret")
+	appendSamples("secret", 100, 300)
+	require.NoError(t, database.Delete(t.Context(), 0, 250, secret))
+	appendSamples("secret", 200)
+	appendSamples("kept", blockEnd)
+	require.NoError(t, errors.Join(database.CompactHead(tsdb.NewRangeHead(database.Head(), 0, blockEnd-1)), database.CompactOOOHead(t.Context())))
+	require.NoError(t, errors.Join(database.Delete(t.Context(), 0, blockEnd-1, secret), database.Close()))
+
+	units, err := listBlockUnits(t.Context(), directory, nil)
+	require.NoError(t, err)
+	var names []string
+	require.NoError(t, readUnits(t.Context(), units, new(backup.Progress), func(_ source, series backup.Series) error {
+		names = append(names, series.Labels.Get("__name__"))
+		return nil
+	}))
+	require.Equal(t, []string{"kept"}, names)
+}

@@ -71,15 +71,18 @@ func TestWholeRunIsRefusedAroundASampleOfAnotherSource(t *testing.T) {
 		stored, added []int64
 		refusedCount  int
 	}{
-		"two scrapes each":           {[]int64{0, 15}, []int64{7, 22}, 2},
-		"irregular":                  {[]int64{0, 3, 50, 61, 200}, []int64{1, 40, 45, 300}, 4},
-		"one stored scrape":          {[]int64{20}, []int64{0, 15, 30, 45}, 2},
-		"an irregular predecessor":   {[]int64{500, 515, 530}, []int64{0, 3, 50, 200, 490, 505}, 2},
-		"a common sample":            {[]int64{0, 15}, []int64{0, 22}, 0},
-		"a filled gap":               {[]int64{0, 100}, []int64{30, 45}, 0},
-		"a successor":                {[]int64{0, 15}, []int64{22, 37}, 0},
-		"an overlap of under a gap":  {[]int64{0, 15, 30, 45}, []int64{40, 55, 70, 85}, 0},
-		"the same samples once more": {[]int64{0, 3, 50}, []int64{0, 3, 50}, 0},
+		"two scrapes each":            {[]int64{0, 15}, []int64{7, 22}, 2},
+		"irregular":                   {[]int64{0, 3, 50, 61, 200}, []int64{1, 40, 45, 300}, 4},
+		"one stored scrape":           {[]int64{20}, []int64{0, 15, 30, 45}, 1},
+		"two added scrapes":           {[]int64{0, 15, 30, 45}, []int64{7, 22}, 2},
+		"two filled gaps":             {[]int64{0, 15, 45, 60, 75, 90, 105, 135, 150}, []int64{30, 120}, 0},
+		"gaps that were filled first": {[]int64{30, 120}, []int64{0, 15, 45, 60, 75, 90, 105, 135, 150}, 0},
+		"an irregular predecessor":    {[]int64{500, 515, 530}, []int64{0, 3, 50, 200, 490, 505}, 1},
+		"a common sample":             {[]int64{0, 15}, []int64{0, 22}, 0},
+		"a filled gap":                {[]int64{0, 100}, []int64{30, 45}, 0},
+		"a successor":                 {[]int64{0, 15}, []int64{22, 37}, 0},
+		"an overlap of under a gap":   {[]int64{0, 15, 30, 45}, []int64{40, 55, 70, 85}, 0},
+		"the same samples once more":  {[]int64{0, 3, 50}, []int64{0, 3, 50}, 0},
 	} {
 		p.send(importFlags, listDeliveries(test.stored)...)
 		p.requireImportResult(listDeliveries(test.added), [3]int{test.refusedCount, 0, 0}, name)

@@ -25,9 +25,10 @@
 - **Found by:** a model's reading of the fix above, and then reproduced.
 - **Showed as:** two commands imported the blocks of two servers without labels. A common series of two scrapes merged, with exit status 0.
 - **Cause:** only a regular interval showed a second source.
-- **Fix:** the command states a fact instead. A block of a whole head, or a write-ahead log without out-of-order samples, has every sample of its source in its time range, unless another unit of that source overlaps it. A stored sample within such a *whole* run is of another source, so the partition refuses the run where the two overlap. The first form refused all of it, which would cost a server hours of an irregular series for a minute of overlap with its successor.
+- **Fix:** the command states a fact instead. In a server's data directory, a block of a whole head, or a write-ahead log without out-of-order samples, has every sample of its source in its time range, unless another unit of that source overlaps it. A stored sample within such a *whole* run is of another source, so the partition refuses the run where the two overlap. The first form refused all of it, which would cost a server hours of an irregular series for a minute of overlap with its successor.
   Two cases pass, as before. A run that shares a timestamp with the stored samples is of their source, which may have deleted a part since. And if both sides are regular, the older rule decides, which lets a successor overlap by one scrape.
+- **Wrong guess:** that every block is whole. A model's independent test filled two missed scrapes with a block of `promtool`, whose metadata equals a server's: it was refused, and in the other order 361 of 478 samples were. Now only a block beside a write-ahead log counts, and if one side is regular, only samples that double one of its scrapes are refused.
 - **Format:** all bits of the write options were taken. The bit of `mergesStreams` has no meaning in a write with `FromArchive`, and there it now marks whole runs, from cluster version 7.
 - **Tests:** `TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst`, `TestWholeRunIsRefusedAroundASampleOfAnotherSource`.
 - **Cost:** the scan of timestamps now also runs for runs of under three samples. If an out-of-order block was imported by itself, a later command with the block that it overlaps is refused in their short or irregular series; one command with both passes.
-- **No fix is possible** for OpenMetrics files and `/api/v1/import`. Their author may divide one source's samples in any way, so the same bytes are valid as a second part and wrong as a second server. Nor for a series of one sample in each source, which equals a succession. `TestShortSeriesOfTwoUnlabeledServersMerge` is the expected failure.
+- **No fix is possible** for OpenMetrics files, blocks outside a data directory, and `/api/v1/import`. Their author may divide one source's samples in any way, so the same bytes are valid as a second part and wrong as a second server. Nor for a series of one sample in each source, which equals a succession. `TestShortSeriesOfTwoUnlabeledServersMerge` is the expected failure.

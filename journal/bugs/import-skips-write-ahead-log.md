@@ -18,4 +18,4 @@ A model's independent test saw an import differ from the queries of a running Pr
 
 **Wrong guess.** At first nothing was changed, since the two logs seemed to have no common order. A test that was to prove that, by comparing the bytes of both orders, failed: the write-ahead log has a copy of every out-of-order sample, which its replay ignores.
 
-**Fix.** If there is an out-of-order log, the import also scans the write-ahead log, and adds each sample that follows the last tombstone that covers it (`TestLogKeepsTheOutOfOrderSamplesThatFollowTheirDeletion`). That costs one more read of the log, or two if it finds any. A checkpoint of Prometheus drops the samples before its head, so one of those stays omitted if its tombstone reaches into the head.
+**Fix.** If there is an out-of-order log, the import also scans the write-ahead log, and adds each sample that follows the last tombstone that covers it (`TestLogKeepsTheOutOfOrderSamplesThatFollowTheirDeletion`). The first form of that also took samples that had since been compacted and deleted from their block (a model's independent test), so a sample must still be in the out-of-order log (`TestLogRevivesNoLaterWriteThatWasDeletedFromItsBlock`). That costs one more read of the log, or up to three if it finds any. A checkpoint of Prometheus drops the samples before its head, so one of those stays omitted if its tombstone reaches into the head.

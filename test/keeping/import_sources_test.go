@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -43,10 +44,18 @@ func TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst(t *testing.
 	t.Parallel()
 	cluster, start := startSingleNode(t), new(fleet).startBeforeNow(day).start
 	requireImport(t, cluster, writeBlock(t, t.TempDir(), start, start+2*minute))
-	output, err := runImport(t, cluster, writeBlock(t, t.TempDir(), start+7000, start+2*minute))
+	dataDirectory := t.TempDir()
+	writeBlock(t, dataDirectory, start+7000, start+2*minute)
+	require.NoError(t, os.Mkdir(filepath.Join(dataDirectory, "wal"), 0o700))
+	output, err := runImport(t, cluster, dataDirectory)
 	require.Error(t, err)
 	require.Contains(t, output, "import-sources-merge: 4 refused")
 	require.EqualValues(t, 4, countLoadSamples(t, cluster, start+minute))
+
+	// Without a log beside it, it can be a further part of the first source, which promtool has built.
+	require.NoError(t, os.Remove(filepath.Join(dataDirectory, "wal")))
+	requireImport(t, cluster, dataDirectory)
+	require.EqualValues(t, 8, countLoadSamples(t, cluster, start+minute+7000))
 }
 
 func TestOverlappingBlocksOfOneServerAreImportedWhole(t *testing.T) {

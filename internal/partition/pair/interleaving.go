@@ -67,21 +67,29 @@ func ListInterleavedScrapes(added, stored []int64) (indexes []int) {
 	return indexes
 }
 
-// listSamplesAroundForeign takes the ascending timestamps of a whole run, and those that are stored. If they share none, a stored sample
-// within whole shows another source. It then returns the indexes of whole within the range of stored, and the next on each
-// side. If both have a scrape interval, ListInterleavedScrapes decides instead.
+// listSamplesAroundForeign takes the ascending timestamps of a whole run, and those that are stored. If they share none, a stored sample within
+// whole shows another source. If one side has a scrape interval, it returns the indexes of whole that double a scrape, so that gaps can be filled.
+// If neither has, it returns those within the range of stored, and the next on each side. If both have, ListInterleavedScrapes decides instead.
 func listSamplesAroundForeign(whole, stored []int64) (indexes []int) {
 	start, _ := slices.BinarySearch(stored, whole[0])
 	end, _ := slices.BinarySearch(stored, whole[len(whole)-1])
 	if start == end || slices.ContainsFunc(whole, func(timestamp int64) bool { return hasTimestampWithin(stored, timestamp, 0) }) {
 		return nil
 	}
-	_, isWholeRegular := newScrapeGrid(whole)
-	if _, isStoredRegular := newScrapeGrid(stored); isWholeRegular && isStoredRegular {
-		return nil
-	}
-	for index := range whole {
-		if whole[min(index+1, len(whole)-1)] > stored[0] && whole[max(index-1, 0)] < stored[len(stored)-1] {
+	wholeGrid, isWholeRegular := newScrapeGrid(whole)
+	storedGrid, isStoredRegular := newScrapeGrid(stored)
+	for index, timestamp := range whole {
+		var isDoubled bool
+		switch {
+		case isWholeRegular && isStoredRegular:
+		case isWholeRegular:
+			isDoubled = hasTimestampWithin(stored, timestamp, wholeGrid.interval/2)
+		case isStoredRegular:
+			isDoubled = hasTimestampWithin(stored, timestamp, storedGrid.interval/2)
+		default:
+			isDoubled = whole[min(index+1, len(whole)-1)] > stored[0] && whole[max(index-1, 0)] < stored[len(stored)-1]
+		}
+		if isDoubled {
 			indexes = append(indexes, index)
 		}
 	}

@@ -115,7 +115,7 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 	return state, nil
 }
 
-var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric}
+var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, importedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric}
 
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
 func IsStateMetric(name string) bool {

@@ -22,6 +22,9 @@ import (
 
 // A Prometheus with the cluster's rules evaluates them at other times. Where both have written a series, the cluster's points stay alone.
 
+// importedMetric has a sample at each step of a rule at which an import has saved a series of its output. The stored points of that step can be anyone's.
+const importedMetric = "panedb_rule_imported"
+
 // maxComparedSeries bounds the imported series of one read.
 const maxComparedSeries = 1024
 
@@ -40,11 +43,27 @@ type importedRun struct {
 	samples []ingest.Sample
 }
 
+// isSupersetOf reports whether the run has one of points, and a further sample in its step. Those are then
+// of its own source, through a client or an import that has left no sample of importedMetric.
+func (r importedRun) isSupersetOf(points map[int64]bool, rules []*ruleset.Rule) bool {
+	for index := 1; index < len(r.samples); index++ {
+		if time := r.samples[index-1].Timestamp; points[time] && !slices.ContainsFunc(rules, func(member *ruleset.Rule) bool { return r.samples[index].Timestamp >= time+member.StepInterval }) {
+			return true
+		}
+	}
+	return false
+}
+
+type importedStep struct {
+	ruleName string
+	time     int64
+}
+
 // ruleOutput identifies the rules that can write a series: those of a recorded name, or of an alertname.
 type ruleOutput struct{ metricName, alertName string }
 
-// OmitRecordedSamples returns samples without those that fall into a step at which a rule has written their series. It reuses
-// the slice. hasRuleOutput reports that a rule can write the series of any.
+// OmitRecordedSamples returns samples without those that fall into a step at which a rule has written their series. It precedes
+// their write, and reuses the slice. hasRuleOutput reports that a rule can write the series of any.
 func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison ImportComparison) (_ []ingest.Sample, hasRuleOutput bool, _ error) {
 	set := s.GetRuleSet()
 	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
@@ -68,7 +87,7 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 	if hasRun, err := s.haveRulesRun(ctx, published, slices.Concat(slices.Collect(maps.Values(runsByOutput))...)); err != nil || !hasRun {
 		return samples, false, err
 	}
-	isOmitted := make([]bool, len(samples))
+	isOmitted, importedSteps := make([]bool, len(samples)), map[importedStep]bool{}
 	for output, all := range runsByOutput {
 		rules := slices.DeleteFunc(slices.Clone(set.AllRules), func(member *ruleset.Rule) bool {
 			return member.Name != cmp.Or(output.alertName, output.metricName) || member.IsRecording != (output.alertName == "")
@@ -84,14 +103,30 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 			}
 			for _, run := range runs {
 				points := own[run.labels.String()]
-				for index := 0; len(points) > 0 && index < len(run.samples); index++ {
+				if run.isSupersetOf(points, rules) {
+					points = nil
+				}
+				for index, sample := range run.samples {
 					isOmitted[run.start+index] = slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
-						step := findOwnStep(published, member, run.samples[index].Timestamp)
+						step := findOwnStep(published, member, sample.Timestamp)
 						return points[step] && step > member.Since && (member.Until == 0 || step <= member.Until)
 					})
+					if !isOmitted[run.start+index] && slices.ContainsFunc(rules, func(member *ruleset.Rule) bool { return sample.Timestamp%member.StepInterval == 0 }) {
+						importedSteps[importedStep{rules[0].Name, sample.Timestamp}] = true
+					}
 				}
 			}
 		}
+	}
+	var markers []ingest.Sample
+	for step := range importedSteps {
+		markers = append(markers, ruleeval.NewMarker(importedMetric, step.ruleName, step.time, 1))
+	}
+	slices.SortFunc(markers, func(a, b ingest.Sample) int {
+		return cmp.Or(labels.Compare(a.Labels, b.Labels), cmp.Compare(a.Timestamp, b.Timestamp))
+	})
+	if err := s.SaveSamples(ctx, markers); err != nil {
+		return nil, false, err
 	}
 	kept := samples[:0]
 	for index, sample := range samples {
@@ -139,8 +174,16 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 	// Only the steps that closely follow a marker are the cluster's own. Any others were imported too.
 	markers, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{
 		Tenant: s.Config.Tenant, MinTime: selection.MinTime - maxStoreRange, MaxTime: selection.MaxTime,
-		MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(markerMetric), rewrite.NewSetMatcher(labels.MatchRegexp, ruleeval.RuleLabel, markerKeys)}},
+		MatcherSets: [][]*labels.Matcher{
+			{ruleset.NewNameMatcher(markerMetric), rewrite.NewSetMatcher(labels.MatchRegexp, ruleeval.RuleLabel, markerKeys)},
+			{ruleset.NewNameMatcher(importedMetric), labels.MustNewMatcher(labels.MatchEqual, ruleeval.RuleLabel, rules[0].Name)},
+		},
 	})
+	var importedTimes []int64
+	if index := slices.IndexFunc(markers, func(marker summary.Series) bool { return marker.Labels.Get(model.MetricNameLabel) == importedMetric }); index >= 0 {
+		importedTimes = markers[index].Timestamps
+		markers = slices.Delete(markers, index, index+1)
+	}
 	var stored, unstored []summary.Series
 	if err == nil && len(markers) > 0 {
 		stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
@@ -167,7 +210,8 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 	}
 	addPoints(unstored, func(int64) bool { return true })
 	addPoints(stored, func(time int64) bool {
-		return slices.ContainsFunc(markers, func(marker summary.Series) bool {
+		_, isImported := slices.BinarySearch(importedTimes, time)
+		return !isImported && slices.ContainsFunc(markers, func(marker summary.Series) bool {
 			count, _ := slices.BinarySearch(marker.Timestamps, time+1)
 			return count > 0 && time-marker.Timestamps[count-1] <= maxStoreRange
 		})

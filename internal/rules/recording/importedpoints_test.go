@@ -65,3 +65,33 @@ func TestImportOmitsThePointsOfStepsThatAreDaysOld(t *testing.T) {
 		require.Len(t, kept, expectedCount)
 	}
 }
+
+// The rule never records host b. Its first samples are at the steps of the rule, and the later ones between them.
+func TestImportDoesNotTakeEarlierImportedSamplesForThoseOfTheRules(t *testing.T) {
+	series := labels.FromStrings("__name__", "r", "instance", "b")
+	for name, test := range map[string]struct {
+		isFirstAnImport bool
+		laterSteps      []int64
+	}{"superset of an import": {true, []int64{8, 9, 10, 11, 12}}, "rest of an import": {true, []int64{9, 10, 13}}, "superset of a client's samples": {false, []int64{8, 9, 10, 11, 12}}} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: g, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+		node.WriteSteps(0, 100)
+		require.Greater(t, node.getStoredTime("r"), startTime+16*pane)
+		countKeptSamples := func(steps ...int64) int {
+			var samples []ingest.Sample
+			for _, step := range steps {
+				samples = append(samples, ingest.Sample{Labels: series, Timestamp: startTime + step*pane, Value: 1})
+			}
+			kept, _, err := node.OmitRecordedSamples(t.Context(), samples, ImportComparison{})
+			require.NoError(t, err)
+			return len(kept)
+		}
+		if test.isFirstAnImport {
+			require.Equal(t, 2, countKeptSamples(8, 12))
+		}
+		for _, step := range []int64{8, 12} {
+			node.AppendWithFlags(series, startTime+step*pane, 1, store.BypassLateness|store.Imported)
+		}
+		node.WriteSteps(101, 101)
+		require.Equal(t, len(test.laterSteps), countKeptSamples(test.laterSteps...), name)
+	}
+}
