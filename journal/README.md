@@ -20,6 +20,7 @@ One file for each design decision: the problem, the options with their measureme
 
 - [watermark](watermark.md): When a pane closes
 - [backlogs](backlogs.md): Senders that are behind
+- [catch-up-at-full-size](catch-up-at-full-size.md): Whether writes starve in a cold start or a catch-up
 - [catch-ups](catch-ups.md): One measure of a producer's gain
 - [watermark-holds](watermark-holds.md): What holds the watermark
 - [watermark-limits](watermark-limits.md): Limits of the watermark
