@@ -1,6 +1,7 @@
 package tenancy
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,6 +106,16 @@ func TestDeletedTokenFileAffectsOnlyItsOwnTokens(t *testing.T) {
 			second.writeFiles(map[string]string{"b": "b2"})
 			time.Sleep(2 * pollInterval)
 			first.writeFiles(map[string]string{"a": ""})
+			return []string{"a1", "b2"}
+		},
+		"replaced token beside a deleted file": func(_ *testing.T, first, second *fakeNode) []string {
+			const withToken = "overrides: {a: {write_token_file: a}, b: {write_token_file: b, write_tokens: [%s]}}"
+			for _, change := range []map[string]string{{"runtime.yaml": fmt.Sprintf(withToken, "a2")}, {"b": ""}} {
+				first.writeFiles(change)
+				second.writeFiles(change)
+				time.Sleep(2 * pollInterval)
+			}
+			first.writeFiles(map[string]string{"runtime.yaml": fmt.Sprintf(withToken, "b2")})
 			return []string{"a1", "b2"}
 		},
 		"second deletion after an edit": func(_ *testing.T, first, second *fakeNode) []string {

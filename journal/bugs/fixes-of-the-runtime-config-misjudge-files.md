@@ -32,8 +32,9 @@ rest valid. Any other absent file is a wrong path, and still changes nothing.
 
 - The saved hashes stand in for a deleted file when the node looks for a change. Otherwise a lost mount would count as an edit, and publish that node's older file.
 - They are not published. A node that has lost a mount may have missed that tenant's rotation, so it publishes the cluster's own tokens for that list.
+- A first version published all of the cluster's tokens for that list. An independent test replaced one of the `write_tokens` beside the deleted file, and the old one stayed valid while another node's file had it. The node now also saves which tokens the configuration itself has listed.
 - A reload in that state applies the rest, and its error says so. Failing without effect was not possible, since the poll applies the rest a second later.
 - Rejected: a 503 for every unknown token while a token file is absent. The rotated tenant would still have had no working token.
 
 **Tests:** `TestDeletedTokenFileAffectsOnlyItsOwnTokens`, `TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt`, `TestTokenEndsWhenAllNodesAreReplacedWithAnEarlierFile`, `TestEditDoesNotPublishTheIgnoredFileOfAnotherNode`, and the scenarios "rollback within one poll" and "rollback during a stop".
-**Cost:** The local file `runtime-config-token-files` replaces `runtime-config-valid-hash`. A token file that is already absent when a node upgrades counts as a wrong path. If the only node whose file has a tenant's current token is replaced by one with an older file, that tenant's writes get 503 until a file lists the token again.
+**Cost:** The local file `runtime-config-token-files` replaces `runtime-config-valid-hash`. A token file that is already absent when a node upgrades counts as a wrong path, so that node applies no change, and holds every revocation, until its key is removed; the changelog has that step. If the only node whose file has a tenant's current token is replaced by one with an older file, that tenant's writes get 503 until a file lists the token again.

@@ -14,6 +14,7 @@ import (
 )
 
 // TokenFiles holds the hashes of the tokens in each token file. A key is a hash too, since a token may have been written in place of a path.
+// A further key for each file has the tokens that the configuration has listed beside it since it was last read.
 type TokenFiles map[string][]string
 
 // Content is the result of Read.
@@ -26,9 +27,11 @@ type Content struct {
 	// DeletionError describes the first known token file that is absent or empty. It is nil if there is none.
 	DeletionError error
 
-	// incompleteLists holds the tokens that remain in each list whose file is deleted.
-	incompleteLists map[tokenList][]string
+	incompleteLists map[tokenList]incompleteList
 }
+
+// incompleteList has the tokens of the configuration itself for a list whose file is deleted: the present ones, and all since the deletion.
+type incompleteList struct{ present, seen []string }
 
 // A role starts the names of the keys of its tokens.
 const readRole, writeRole = "read", "write"
@@ -46,14 +49,14 @@ func (l tokenList) getField(overrides *Overrides) *[]string {
 	return &overrides.WriteTokens
 }
 
-// MergeTokens returns c.Config, in which each list whose file is deleted has the tokens of current instead of the last known ones.
+// MergeTokens returns c.Config, in which each list whose file is deleted has that file's tokens in current instead of the last known ones.
 // Another node may have replaced those.
 func (c *Content) MergeTokens(current *Config) *Config {
 	merged := &Config{Version: c.Config.Version, Overrides: maps.Clone(c.Config.Overrides)}
-	for list, remaining := range c.incompleteLists {
-		overrides, kept := *merged.Overrides[list.tenant], *list.getField(current.Get(list.tenant))
-		added := slices.DeleteFunc(slices.Clone(remaining), func(hash string) bool { return slices.Contains(kept, hash) })
-		*list.getField(&overrides), merged.Overrides[list.tenant] = slices.Concat(kept, added), &overrides
+	for list, inline := range c.incompleteLists {
+		overrides := *merged.Overrides[list.tenant]
+		ofFile := slices.DeleteFunc(slices.Clone(*list.getField(current.Get(list.tenant))), func(hash string) bool { return slices.Contains(inline.seen, hash) })
+		*list.getField(&overrides), merged.Overrides[list.tenant] = slices.Concat(inline.present, ofFile), &overrides
 	}
 	return merged
 }
@@ -65,16 +68,18 @@ func (c *Content) addTokens(list tokenList, entries []string, directory, path st
 		return hashes, err
 	}
 	key := HashToken(fmt.Sprintf("%s %s %s", list.tenant, list.role, path))
+	inlineKey, seen := key+" inline", hashes
 	fileHashes, err := readTokenFile(list.role, directory, path)
 	c.ListedTokens = append(c.ListedTokens, fileHashes...)
 	if isAbsent := errors.Is(err, fs.ErrNotExist) || errors.Is(err, secretfile.ErrEmpty); isAbsent && known[key] != nil {
 		if c.incompleteLists == nil {
-			c.incompleteLists = map[tokenList][]string{}
+			c.incompleteLists = map[tokenList]incompleteList{}
 		}
-		c.incompleteLists[list], c.DeletionError = hashes, cmp.Or(c.DeletionError, fmt.Errorf("tenant %q: %w", list.tenant, err))
+		seen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known[inlineKey], hashes))))
+		c.incompleteLists[list], c.DeletionError = incompleteList{hashes, seen}, cmp.Or(c.DeletionError, fmt.Errorf("tenant %q: %w", list.tenant, err))
 		fileHashes, err = known[key], nil
 	}
-	c.TokenFiles[key] = fileHashes
+	c.TokenFiles[key], c.TokenFiles[inlineKey] = fileHashes, seen
 	return slices.Concat(hashes, fileHashes), err
 }
 
