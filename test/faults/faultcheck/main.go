@@ -39,9 +39,11 @@ type workloadOptions struct {
 type runCommand struct {
 	Binary          string            `arg:"" type:"existingfile" help:"The panedb binary."`
 	Directory       string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
-	BasePort        int               `default:"19000" help:"First of 19 ports."`
+	BasePort        int               `default:"19000" help:"First of 21 ports."`
 	Nodes           int               `default:"3" help:"Initial number of nodes, from 3 to 5, or to 256 with --zones."`
 	Zones           bool              `help:"Spread the nodes over three zones in network namespaces, and inject these faults instead: ${zone_faults}. Requires iproute2 and nftables."`
+	Combined        bool              `help:"Upgrade to --next-binary if it is set, then add two tenants, bursts of writes, and a backup during each fault."`
+	Restores        int               `default:"4" help:"How many backups of --combined are restored at the end, each into a new cluster."`
 	Option          map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
 	Tmpfs           bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
 	NextBinary      string            `type:"existingfile" help:"The binary to which the first rolling-restart or restart-all upgrades."`
@@ -62,7 +64,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		options[name] = value
 	}
 	return printReport(injector.Run(ctx, injector.Config{
-		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, HasZones: c.Zones, NodeOptions: options, UseTmpfs: c.Tmpfs,
+		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, HasZones: c.Zones, IsCombined: c.Combined, RestoreCount: c.Restores, NodeOptions: options, UseTmpfs: c.Tmpfs,
 		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders, FleetScale: c.Workload.FleetScale,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
 	}))

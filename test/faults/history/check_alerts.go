@@ -96,7 +96,7 @@ func (c *Checker) addIncompleteAlert(alert model.Alert) {
 		until -= maxIncompleteValidity
 	}
 	if until > c.event.Time/1000+maxClockSkew {
-		fmt.Fprintf(c.log, "%s %v fires: %s\n", formatTime(c.event.Time), alert.Labels, alert.Annotations["description"])
+		fmt.Fprintf(c.log, "%s %v fires: %s\n", c.formatLogPrefix(), alert.Labels, alert.Annotations["description"])
 	}
 	c.alerts.incompleteUntil[alert.Labels.String()] = until
 }

@@ -28,7 +28,9 @@ func (c *Checker) checkAnswer(answer *Answer) {
 		c.reportViolation(RuleProtocol, "%v", err)
 		return
 	}
-	c.checkCoverage(parsed)
+	if answer.Query.Backup == 0 {
+		c.checkCoverage(parsed)
+	}
 	c.checkBytes(parsed)
 	switch {
 	case answer.Query.Kind == Series:
@@ -112,18 +114,23 @@ func (c *Checker) checkWitness(answer *parsedAnswer, key point, first Sample) {
 		c.reportViolation(RuleCountedOnce, "point %v is %v, which is no sum of samples", key, value)
 		return
 	}
+	checkPresent, checkAbsent := (*Checker).checkPresent, (*Checker).checkAbsent
+	if answer.Query.Backup != 0 {
+		checkPresent, checkAbsent = (*Checker).checkRestored, (*Checker).checkNotRestored
+	}
 	remainder := uint64(value)
 	for sample := first; sample.Host < first.Host+HostsPerService; sample.Host++ {
 		lastSlot := c.layout.findLastSlot(sample.Host, key.time)
 		for sample.Slot = max(0, lastSlot-slotsPerWitness+1); sample.Slot <= lastSlot; sample.Slot++ {
 			c.Report.CheckedSamples++
-			digit := remainder >> sample.getShift() % (1 << digitBits)
-			remainder -= digit << sample.getShift()
-			digits := sample.listDigits()
+			digit := remainder >> c.layout.getShift(sample) % (1 << digitBits)
+			remainder -= digit << c.layout.getShift(sample)
+			digits := c.layout.listDigits(sample)
 			if variant := slices.Index(digits[:], digit); variant >= 0 {
-				c.checkPresent(answer, sample, Variant(variant))
+				checkPresent(c, answer, sample, Variant(variant))
+				answer.visible = append(answer.visible, visibleSample{sample, Variant(variant)})
 			} else if digit == 0 {
-				c.checkAbsent(answer, sample)
+				checkAbsent(c, answer, sample)
 			} else {
 				c.reportViolation(RuleCountedOnce, "point %v is octal %o, with digit %d for %+v", key, uint64(value), digit, sample)
 			}
@@ -155,7 +162,6 @@ func (c *Checker) checkPresent(answer *parsedAnswer, sample Sample, variant Vari
 		state.firstPresentEpoch, state.variant = answer.epoch, variant
 	}
 	sent.isVisible = true
-	answer.visible = append(answer.visible, visibleSample{sample, variant})
 }
 
 func (c *Checker) checkAbsent(answer *parsedAnswer, sample Sample) {

@@ -20,6 +20,8 @@ type Delivery struct {
 	// Status is 0 if there was no response. Body is then the error.
 	Status int
 	Body   string `json:",omitempty"`
+	// HasDeduplicated is set if the reply counted any sample as that of a standby.
+	HasDeduplicated bool `json:",omitempty"`
 }
 
 // FleetRead is the answer to a query for all raw samples of the fleet up to Through. It was sent
@@ -27,6 +29,8 @@ type Delivery struct {
 type FleetRead struct {
 	Through int64
 	Body    string
+	// Backup is that of Query.
+	Backup int `json:",omitempty"`
 }
 
 // Interruption is the longest time, in milliseconds, in which a node completed no write and fleet query.
@@ -38,8 +42,12 @@ type Interruption struct {
 // fleetState is what the record has shown about the fleet.
 type fleetState struct {
 	Fleet
-	// hasFinalReply holds the samples that no sender will send again.
-	hasFinalReply map[FleetSample]bool
+	// finalReplyTimes holds the samples that no sender will send again, with the time of their reply.
+	finalReplyTimes map[FleetSample]int64
+	// mayBeHeld holds those whose first final reply counted samples as deduplicated.
+	mayBeHeld map[FleetSample]bool
+	// isSaved holds the samples of the final read.
+	isSaved map[FleetSample]bool
 	// startedAt is when the scrapes that preceded the start of the senders were all saved, in
 	// milliseconds. pendingAtStart holds those that are not yet.
 	startedAt      int64
@@ -49,7 +57,10 @@ type fleetState struct {
 }
 
 func (c *Checker) startFleet(fleet Fleet) {
-	c.fleet = fleetState{Fleet: fleet, hasFinalReply: map[FleetSample]bool{}, pendingAtStart: map[FleetSample]bool{}}
+	c.fleet = fleetState{
+		Fleet: fleet, finalReplyTimes: map[FleetSample]int64{},
+		mayBeHeld: map[FleetSample]bool{}, isSaved: map[FleetSample]bool{}, pendingAtStart: map[FleetSample]bool{},
+	}
 	for _, sample := range fleet.listSamplesThrough(c.event.Time / 1000) {
 		c.fleet.pendingAtStart[sample] = true
 	}
@@ -60,7 +71,7 @@ func (c *Checker) HasFleetStarted() bool { return c.fleet.startedAt != 0 }
 
 // HasDelivered reports whether each sample of the fleet up to through has its final reply.
 func (c *Checker) HasDelivered(through int64) bool {
-	return !slices.ContainsFunc(c.fleet.listSamplesThrough(through), func(sample FleetSample) bool { return !c.fleet.hasFinalReply[sample] })
+	return !slices.ContainsFunc(c.fleet.listSamplesThrough(through), func(sample FleetSample) bool { return c.fleet.finalReplyTimes[sample] == 0 })
 }
 
 func (c *Checker) checkDelivery(delivery *Delivery) {
@@ -76,11 +87,13 @@ func (c *Checker) checkDelivery(delivery *Delivery) {
 		c.reportViolation(RuleSenderLoss, "%s gave status %d to the %s sender, for samples from %s: %.400s",
 			delivery.URL, delivery.Status, first.Sender, formatTime(c.fleet.GetTimestamp(first)*1000), delivery.Body)
 	}
-	if !c.fleet.hasFinalReply[first] {
+	if c.fleet.finalReplyTimes[first] == 0 {
 		c.Report.MaxBacklogSeconds = max(c.Report.MaxBacklogSeconds, (c.event.Time/1000-c.fleet.GetTimestamp(first))/1000)
 	}
 	for _, sample := range delivery.Samples {
-		c.fleet.hasFinalReply[sample] = true
+		if c.fleet.finalReplyTimes[sample] == 0 {
+			c.fleet.finalReplyTimes[sample], c.fleet.mayBeHeld[sample] = c.event.Time, delivery.HasDeduplicated
+		}
 		delete(c.fleet.pendingAtStart, sample)
 	}
 	if len(c.fleet.pendingAtStart) == 0 {
@@ -95,12 +108,12 @@ func (c *Checker) checkInterruption(interruption *Interruption) {
 	}
 }
 
-// checkFleetRead compares the final samples with those that were sent, and recomputes the rules over them.
-func (c *Checker) checkFleetRead(read *FleetRead) {
+// decodeFleetRead returns the points of read, or nil after a violation.
+func (c *Checker) decodeFleetRead(read *FleetRead) map[point]float64 {
 	var body struct{ Data struct{ Result model.Matrix } }
 	if err := json.Unmarshal([]byte(read.Body), &body); err != nil {
 		c.reportViolation(RuleProtocol, "decode the samples of the fleet: %v", err)
-		return
+		return nil
 	}
 	saved := map[point]float64{}
 	for _, row := range body.Data.Result {
@@ -108,14 +121,28 @@ func (c *Checker) checkFleetRead(read *FleetRead) {
 			saved[point{row.Metric.String(), int64(pair.Timestamp)}] = float64(pair.Value)
 		}
 	}
+	return saved
+}
+
+func (f Fleet) getPoint(sample FleetSample) point {
+	return point{toMetric(f.GetLabels(sample)).String(), f.GetTimestamp(sample)}
+}
+
+// checkFleetRead compares the final samples with those that were sent, and recomputes the rules over them.
+func (c *Checker) checkFleetRead(read *FleetRead) {
+	saved := c.decodeFleetRead(read)
+	if saved == nil {
+		return
+	}
 	c.Report.FleetSamples = len(saved)
 	samplesBySeries := map[FleetSample][]FleetSample{}
 	for _, sample := range c.fleet.listSamplesThrough(read.Through) {
-		key := point{toMetric(c.fleet.GetLabels(sample)).String(), c.fleet.GetTimestamp(sample)}
+		key := c.fleet.getPoint(sample)
 		first := FleetSample{Sender: sample.Sender, Host: sample.Host, Metric: sample.Metric}
 		samples := samplesBySeries[first]
 		if value, isSaved := saved[key]; isSaved && value == c.fleet.GetValue(sample) {
 			samples = append(samples, sample)
+			c.fleet.isSaved[sample] = true
 			delete(saved, key)
 		} else if sample.Sender != Pair {
 			c.reportViolation(RuleSenderLoss, "%s lacks its sample of %s", key.labels, formatTime(key.time*1000))

@@ -62,6 +62,7 @@ func (c *Checker) checkReply(reply *Reply) {
 		}
 	case reply.HasRefusals():
 		c.checkRefusals(reply, sampleCount)
+		c.refusingReplies = append(c.refusingReplies, reply)
 	case reply.Status == http.StatusServiceUnavailable:
 		if reply.RetryAfter == "" || reply.Written == "" {
 			c.reportViolation(RuleProtocol, "a 503 lacks Retry-After or the Written header")
@@ -117,7 +118,8 @@ func (c *Checker) markRefused(scrape Scrape, variant Variant) {
 // workload resends the scrapes of a partly refused request one by one.
 func (c *Checker) checkRefusals(reply *Reply, sampleCount int) {
 	counts, total := map[string]int{}, 0
-	for _, match := range refusalPattern.FindAllStringSubmatch(reply.Body, -1) {
+	// The reply to OTLP is JSON, which escapes the line breaks between the reasons.
+	for _, match := range refusalPattern.FindAllStringSubmatch(strings.ReplaceAll(reply.Body, `\n`, "\n"), -1) {
 		counts[match[1]], _ = strconv.Atoi(match[2]) // The pattern matches only digits.
 		total += counts[match[1]]
 	}
@@ -151,4 +153,43 @@ func (c *Checker) checkRefusals(reply *Reply, sampleCount int) {
 	if tooLateCount > maxTooLateCount || conflictCount > maxConflictCount {
 		c.reportViolation(RuleWriteOutcome, "refused %v, but at most %d samples are too late and %d can conflict", counts, maxTooLateCount, maxConflictCount)
 	}
+}
+
+// checkWriteCounts compares the Written headers of each reply with the final state of its samples. A
+// sample that a reply refuses is never saved, so the two are equal whatever other requests shared its command.
+func (c *Checker) checkWriteCounts() {
+	for _, reply := range c.refusingReplies {
+		floatCount, histogramCount, isKnown := c.countSavedSamples(reply.Write)
+		if !isKnown {
+			continue
+		}
+		if floatCount > 0 {
+			c.Report.CountedReplies++
+		}
+		if reply.Written != strconv.Itoa(floatCount) || reply.HistogramsWritten != strconv.Itoa(histogramCount) {
+			clear(c.flagged)
+			c.reportViolation(RuleWriteCounts, "%s saved %d floats and %d histograms of %+v, sent %s, but its Written headers were %q and %q: %.400s",
+				reply.URL, floatCount, histogramCount, reply.Write, formatTime(reply.SentAt), reply.Written, reply.HistogramsWritten, reply.Body)
+		}
+	}
+	c.refusingReplies = nil
+}
+
+// countSavedSamples counts the samples of write that answers have shown in its variant. isKnown is false if
+// the newest answers did not cover all of them.
+func (c *Checker) countSavedSamples(write Write) (floatCount, histogramCount int, isKnown bool) {
+	for _, scrape := range write.Scrapes {
+		for _, sample := range c.layout.ListSamples(scrape) {
+			switch _, state := c.getSample(sample); {
+			case state.firstPresentEpoch == 0 && state.lastAbsentEpoch == 0:
+				return 0, 0, false
+			case state.firstPresentEpoch == 0 || state.variant != write.Variant:
+			case sample.IsHistogram():
+				histogramCount++
+			default:
+				floatCount++
+			}
+		}
+	}
+	return floatCount, histogramCount, true
 }

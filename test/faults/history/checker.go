@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -44,6 +45,10 @@ const (
 	RuleMissedNotification Rule = "missed-notification" // A1 to A3: each transition of the final samples is notified
 	RuleHealthReported     Rule = "rule-health"         // A3: the rules API shows a failure or a wait within a minute
 	RuleAvailability       Rule = "availability"        // one cut link or stopped node interrupts the nodes only briefly
+
+	RuleWriteCounts     Rule = "write-counts"     // P1, P3: a reply counts exactly those of its own samples that are saved
+	RuleBackup          Rule = "backup"           // a restored backup holds each sample acknowledged before it began, and nothing unsaved
+	RuleTenantIsolation Rule = "tenant-isolation" // T1: a tenant's labels, metadata, rules and status name only its own data
 )
 
 // Report sums up a record.
@@ -64,6 +69,24 @@ type Report struct {
 	FleetSamples, ExpectedTransitions, Notifications, RuleHealthChecks int
 	// MaxBacklogSeconds is the greatest age of a sample of the fleet at its final reply.
 	MaxBacklogSeconds, MaxInterruptionMilliseconds int64
+	// CountedReplies refused some but not all of their samples, and had their counts checked.
+	// RestoredSamples counts the samples that the answers of restored clusters showed.
+	CountedReplies, RestoredSamples, Listings int
+	// StoredTileReads is the most tiles that one node has read from its disk since a restart.
+	StoredTileReads int `json:",omitempty"`
+	// Tenants holds the report of each named tenant. Violations includes theirs.
+	Tenants map[string]Report `json:",omitempty"`
+}
+
+// AddTenant adds the report of a named tenant.
+func (r *Report) AddTenant(tenant Tenant, report Report) {
+	if r.Tenants == nil {
+		r.Tenants = map[string]Report{}
+	}
+	r.Tenants[tenant.GetName()] = report
+	for rule, count := range report.Violations {
+		r.Violations[rule] += count
+	}
 }
 
 // Checker checks the events of one record, in order.
@@ -84,6 +107,10 @@ type Checker struct {
 	serviceWatermarks [ServiceCount]timeline
 	watermarkByEpoch  map[int64]int64
 	dataHashes        map[answerKey]uint64
+	// refusingReplies holds the replies with refusals, until the final state of their samples is known.
+	refusingReplies []*Reply
+	// backupStarts holds the time of each BackupStart.
+	backupStarts map[int]int64
 
 	fleet  fleetState
 	alerts alertState
@@ -94,7 +121,7 @@ func NewChecker(log io.Writer) *Checker {
 	return &Checker{
 		Report: Report{Violations: map[Rule]int{}, Writes: map[int]int{}, Queries: map[int]int{}},
 		log:    log, flagged: map[Rule]bool{}, scrapes: map[Scrape]*scrapeState{}, watermarkByEpoch: map[int64]int64{},
-		dataHashes: map[answerKey]uint64{}, MaxPrintedPerRule: 5,
+		dataHashes: map[answerKey]uint64{}, backupStarts: map[int]int64{}, MaxPrintedPerRule: 5,
 		alerts: alertState{notified: map[transition]notification{}, latest: map[string]notification{}, incompleteUntil: map[string]int64{}, maxPostedEnds: map[string]int64{}},
 	}
 }
@@ -118,12 +145,20 @@ func (c *Checker) Check(event Event) {
 		c.startFleet(*event.Fleet)
 	case event.Delivery != nil:
 		c.checkDelivery(event.Delivery)
+	case event.FleetRead != nil && event.FleetRead.Backup != 0:
+		c.checkRestoredFleet(event.FleetRead)
 	case event.FleetRead != nil:
 		c.checkFleetRead(event.FleetRead)
 	case event.RuleHealth != nil:
 		c.checkRuleHealth(event.RuleHealth)
 	case event.Interruption != nil:
 		c.checkInterruption(event.Interruption)
+	case event.Listing != nil:
+		c.checkListing(event.Listing)
+	case event.BackupStart != 0:
+		c.backupStarts[event.BackupStart] = event.Time
+	case event.EndsWrites:
+		c.checkWriteCounts()
 	case event.Alerts != nil:
 		c.addNotifications(event.Alerts)
 	case event.EndsNotifications:
@@ -131,7 +166,7 @@ func (c *Checker) Check(event Event) {
 	case event.Failure != "":
 		c.reportViolation(RuleLiveness, "%s", event.Failure)
 	default:
-		fmt.Fprintf(c.log, "%s %s\n", formatTime(event.Time), event.Note)
+		fmt.Fprintf(c.log, "%s %s\n", c.formatLogPrefix(), event.Note)
 	}
 }
 
@@ -143,7 +178,7 @@ func (c *Checker) reportViolation(rule Rule, format string, arguments ...any) {
 	if c.Report.Violations[rule]++; c.Report.Violations[rule] > c.MaxPrintedPerRule && rule != RuleLiveness {
 		return
 	}
-	fmt.Fprintf(c.log, "%s VIOLATION %s: %s\n", formatTime(c.event.Time), rule, fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(c.log, "%s VIOLATION %s: %s\n", c.formatLogPrefix(), rule, fmt.Sprintf(format, arguments...))
 	if answer := c.event.Answer; answer != nil {
 		fmt.Fprintf(c.log, "\tfrom %s, sent %s, epoch %s, watermark %s, %+v: %s\n",
 			answer.URL, formatTime(answer.SentAt), answer.Epoch, answer.Watermark, answer.Query, c.layout.FormatQuery(answer.Query))
@@ -151,6 +186,11 @@ func (c *Checker) reportViolation(rule Rule, format string, arguments ...any) {
 	if reply := c.event.Reply; reply != nil {
 		fmt.Fprintf(c.log, "\tfrom %s, sent %s, status %d: %.400s\n", reply.URL, formatTime(reply.SentAt), reply.Status, reply.Body)
 	}
+}
+
+// formatLogPrefix returns the time of the event, and the name of the tenant if it has one.
+func (c *Checker) formatLogPrefix() string {
+	return strings.TrimSpace(formatTime(c.event.Time) + " " + c.layout.Tenant.GetName())
 }
 
 func formatTime(microseconds int64) string {

@@ -102,6 +102,8 @@ type Fleet struct {
 	Scale int
 	// HasReceiver reports that the cluster sends its notifications to the workload.
 	HasReceiver bool
+	// Tenant changes the values of fleet_level, and so the alerts.
+	Tenant Tenant `json:",omitempty"`
 }
 
 // ListSamples returns what one replica of a sender scrapes in a slot, in time order.
@@ -148,7 +150,7 @@ func (f Fleet) GetValue(sample FleetSample) float64 {
 	case upMetric:
 		return 1
 	case levelMetric:
-		return float64(mixBits((sample.Slot+sample.Host)/(4+sample.Host%hostsPerSender)<<32|int(sample.Sender)<<24|sample.Host) % 10)
+		return float64(mixBits((sample.Slot+sample.Host)/(4+sample.Host%hostsPerSender)<<32|int(sample.Sender)<<24|sample.Host^f.Tenant.getSalt()) % 10)
 	}
 	return float64(f.GetTimestamp(sample) - f.Origin)
 }

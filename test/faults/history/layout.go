@@ -65,6 +65,8 @@ type Layout struct {
 	ShardCount int
 	// RecordedSince is the time from which the recording rules have points, or 0 if the cluster lacks them.
 	RecordedSince int64
+	// Tenant changes the values of the samples, and no label or timestamp.
+	Tenant Tenant `json:",omitempty"`
 }
 
 // Scrape names the samples of one host in one slot.
@@ -123,23 +125,23 @@ func mixBits(word int) int {
 }
 
 // getShift returns the bit offset of a sample's digit. Each group orders its hosts differently.
-func (s Sample) getShift() int {
-	member := (s.Host + mixBits(s.Shard<<12|s.Host/HostsPerService<<1|s.Metric)) % HostsPerService
+func (l Layout) getShift(s Sample) int {
+	member := (s.Host + mixBits(s.Shard<<12|s.Host/HostsPerService<<1|s.Metric^l.Tenant.getSalt())) % HostsPerService
 	return (member*slotsPerWitness + s.Slot%slotsPerWitness) * digitBits
 }
 
 // listDigits returns the digit of each variant. A hash decides which is 1, so that the values of
 // a series are not periodic, and a sample in the wrong slot or series changes the sum.
-func (s Sample) listDigits() [variantCount]uint64 {
-	if mixBits(s.Slot<<32|s.Shard<<12|s.Host<<1|s.Metric)%2 == 0 {
+func (l Layout) listDigits(s Sample) [variantCount]uint64 {
+	if mixBits(s.Slot<<32|s.Shard<<12|s.Host<<1|s.Metric^l.Tenant.getSalt())%2 == 0 {
 		return [...]uint64{1, 3}
 	}
 	return [...]uint64{3, 1}
 }
 
-// GetValue returns the value of a variant of the sample.
-func (s Sample) GetValue(variant Variant) float64 {
-	return float64(s.listDigits()[variant] << s.getShift())
+// GetValue returns the value of a variant of a sample.
+func (l Layout) GetValue(sample Sample, variant Variant) float64 {
+	return float64(l.listDigits(sample)[variant] << l.getShift(sample))
 }
 
 func getPod(scrape Scrape) int { return (scrape.Slot + scrape.Host*7) / slotsPerPod }

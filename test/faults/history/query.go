@@ -108,6 +108,8 @@ type Query struct {
 	Start, End int64
 	// MinWatermark is the parameter min_watermark, or 0.
 	MinWatermark int64 `json:",omitempty"`
+	// Backup, if not 0, is the number of the backup from which the queried cluster was restored.
+	Backup int `json:",omitempty"`
 }
 
 // GetStep returns the step of a range query.

@@ -70,7 +70,7 @@ func (l Layout) recomputeQuantiles(samples []visibleSample, expression Expressio
 		for _, sample := range samples {
 			if timestamp := l.GetTimestamp(sample.Scrape); sample.Metric == 0 && timestamp > time-expression.Window && timestamp <= time {
 				service := sample.Host / HostsPerService
-				valuesByService[service] = append(valuesByService[service], sample.GetValue(sample.variant))
+				valuesByService[service] = append(valuesByService[service], l.GetValue(sample.Sample, sample.variant))
 			}
 		}
 		for service, values := range valuesByService {
@@ -91,7 +91,7 @@ func (l Layout) buildSeries(samples []visibleSample) []promql.Series {
 			index, indexes[key] = len(series), len(series)
 			series = append(series, promql.Series{Metric: l.GetLabels(sample.Sample)})
 		}
-		series[index].Floats = append(series[index].Floats, promql.FPoint{T: l.GetTimestamp(sample.Scrape), F: sample.GetValue(sample.variant)})
+		series[index].Floats = append(series[index].Floats, promql.FPoint{T: l.GetTimestamp(sample.Scrape), F: l.GetValue(sample.Sample, sample.variant)})
 	}
 	return series
 }

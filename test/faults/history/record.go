@@ -29,6 +29,11 @@ type Event struct {
 	FleetRead    *FleetRead    `json:",omitempty"`
 	RuleHealth   *RuleHealth   `json:",omitempty"`
 	Interruption *Interruption `json:",omitempty"`
+	Listing      *Listing      `json:",omitempty"`
+	// BackupStart is the number, from 1, of a backup that begins after this event. It is repeated for each attempt.
+	BackupStart int `json:",omitempty"`
+	// EndsWrites follows the answers that show the final state of every sample.
+	EndsWrites bool `json:",omitempty"`
 	// Alerts is one request to Alertmanager.
 	Alerts []model.Alert `json:",omitempty"`
 	// EndsNotifications follows FleetRead, once the notifications of its samples are due.

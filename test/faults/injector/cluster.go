@@ -56,10 +56,10 @@ type cluster struct {
 }
 
 func startCluster(config Config) (*cluster, error) {
-	rulePath := filepath.Join(config.Directory, "rules.yaml")
+	rulePath := config.getRulePath()
 	local, err := localcluster.Configure(localcluster.Config{
 		Executable: config.Executable, Directory: config.Directory, NodeCount: config.countConfiguredNodes(), BasePort: config.BasePort,
-		Options: map[string]any{"rules": rulePath, "alertmanager-url": "http://" + config.getReceiverAddress()},
+		Options: map[string]any{"rules": rulePath, "alertmanager-url": "http://" + config.getReceiverAddress(history.Anonymous)},
 	})
 	if err == nil {
 		err = os.WriteFile(rulePath, []byte(history.FormatRuleFile()), 0o644)
@@ -98,11 +98,10 @@ func (c *cluster) connectNodes() (err error) {
 
 // configureNode completes a configuration file. peersOption is initial-peers or join.
 func (c *cluster) configureNode(n *node, peersOption string) error {
-	options := map[string]any{}
-	content, err := os.ReadFile(n.ConfigPath())
-	if err := errors.Join(err, yaml.Unmarshal(content, options)); err != nil {
-		return err
-	}
+	return n.editOptions(func(options map[string]any) { c.setNodeOptions(n, peersOption, options) })
+}
+
+func (c *cluster) setNodeOptions(n *node, peersOption string, options map[string]any) {
 	var peers []string
 	for _, member := range c.listMembers() {
 		peers = append(peers, member.advertisedAddress)
@@ -113,6 +112,16 @@ func (c *cluster) configureNode(n *node, peersOption string) error {
 		options["zone"], options["listen"], options["peer-listen"], options["allow-anonymous"] = n.getZone(), strings.TrimPrefix(n.URL, "http://"), n.PeerAddress, true
 	}
 	maps.Copy(options, c.config.NodeOptions)
+}
+
+// editOptions changes the configuration file, for the next start.
+func (n *node) editOptions(edit func(options map[string]any)) error {
+	options := map[string]any{}
+	content, err := os.ReadFile(n.ConfigPath())
+	if err := errors.Join(err, yaml.Unmarshal(content, options)); err != nil {
+		return err
+	}
+	edit(options)
 	if content, err = yaml.Marshal(options); err != nil {
 		return err
 	}

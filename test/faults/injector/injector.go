@@ -6,6 +6,7 @@
 package injector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,13 +35,18 @@ type Config struct {
 	Executable, NextExecutable string
 	// Directory receives the nodes' files and the record. It must not hold an earlier run.
 	Directory string
-	// BasePort is the first of 19 ports.
+	// BasePort is the first of 19 ports, or 21 if IsCombined is set.
 	BasePort int
 	// NodeCount is the initial number of members, from 3 to 5.
 	NodeCount int
 	// HasZones spreads up to 256 nodes over three zones, and selects the faults whose names start with
 	// `zone`. It needs iproute2, nftables and EnterRouterNamespace.
 	HasZones bool
+	// IsCombined adds two named tenants, bursts of writes and a backup during each fault, some of which are
+	// restored at the end. The run begins with the upgrade, if there is one, and then enables the tenants.
+	IsCombined bool
+	// RestoreCount is the most backups that a combined run restores.
+	RestoreCount int
 	// NodeOptions are further entries of each configuration file. Without `placement`, the mode
 	// changes at random times.
 	NodeOptions map[string]any
@@ -61,13 +69,16 @@ type Config struct {
 	Log      io.Writer
 }
 
-func (c Config) getReceiverAddress() string {
+func (c Config) getReceiverAddress(tenant history.Tenant) string {
 	host := "127.0.0.1"
 	if c.HasZones {
 		host = routerAddress
 	}
-	return fmt.Sprintf("%s:%d", host, c.BasePort+3*maxNodeCount)
+	return fmt.Sprintf("%s:%d", host, c.BasePort+3*maxNodeCount+int(tenant))
 }
+
+func (c Config) getLastExecutable() string { return cmp.Or(c.NextExecutable, c.Executable) }
+func (c Config) getRulePath() string       { return filepath.Join(c.Directory, "rules.yaml") }
 
 func (c Config) countConfiguredNodes() int {
 	if c.HasZones {
@@ -84,12 +95,21 @@ func (c Config) getFaults() (available map[string]func(*injector) error, maxMemb
 	return faults, maxNodeCount - 1
 }
 
+var adminHTTPClient = &http.Client{Timeout: time.Minute}
+
 // injector is the state of a run. Its faults run on one goroutine.
 type injector struct {
 	*cluster
 	ctx    context.Context
 	random *rand.Rand
-	load   *workload.Workload
+	// load is the workload of the anonymous tenant, which also probes the nodes. loads has those of all tenants.
+	load  *workload.Workload
+	loads []*workload.Workload
+	// tenantLoads runs the named tenants, whose faults last until faultsEnded is closed.
+	tenantLoads     sync.WaitGroup
+	faultsEnded     chan struct{}
+	backups         backups
+	storedTileReads int
 	// oldTiles holds the contents of tile files by name.
 	oldTiles map[string][]byte
 	// corruptible is the only node whose files get bit flips. A flip is found only by a read or a
@@ -118,28 +138,60 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	if err != nil {
 		return history.Report{}, err
 	}
-	i := &injector{cluster: started, ctx: ctx, oldTiles: map[string][]byte{}, random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
+	i := &injector{cluster: started, ctx: ctx, oldTiles: map[string][]byte{}, faultsEnded: make(chan struct{}), random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
 	i.corruptible = i.pickMember()
 	var report history.Report
 	if err = i.waitHealthy(); err == nil {
-		load := workload.Config{
-			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true,
-			OmitsWitnesses: config.OmitsWitnesses, Senders: config.Senders, FleetScale: config.FleetScale, ReceiverAddress: config.getReceiverAddress(),
-			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
-		}
-		if config.NodeOptions["placement"] == nil {
-			load.AdminToken = i.adminToken
-		}
-		report, err = workload.Run(ctx, load, i.injectFaults)
+		report, err = i.runLoads()
 	}
 	return report, errors.Join(err, i.close())
 }
 
-func (i *injector) injectFaults(load *workload.Workload) {
-	i.load = load
-	recorder := load.Recorder
+// runLoads drives the workloads of all tenants through the faults, and then restores the backups.
+func (i *injector) runLoads() (report history.Report, err error) {
+	config := i.config
+	load := workload.Config{
+		Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true, HasBursts: config.IsCombined, HasMarker: config.IsCombined,
+		OmitsWitnesses: config.OmitsWitnesses, Senders: config.Senders, FleetScale: config.FleetScale, ReceiverAddress: config.getReceiverAddress(history.Anonymous),
+		RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
+	}
+	if config.NodeOptions["placement"] == nil {
+		load.AdminToken = i.adminToken
+	}
+	if i.load, err = workload.Open(load); err != nil {
+		return report, err
+	}
+	i.loads = []*workload.Workload{i.load}
+	i.load.Drive(i.ctx, func(*workload.Workload) { i.injectFaults() })
+	i.tenantLoads.Wait()
+	if config.IsCombined {
+		status, _ := i.getStatus() // Without a status, the restores fail.
+		i.backups.partitionCount = len(status.Partitions)
+		i.stopNodes(syscall.SIGKILL, i.nodes...)
+		i.restoreBackups()
+	}
+	report, err = i.load.Close()
+	report.StoredTileReads = i.storedTileReads
+	for index, load := range i.loads[1:] {
+		tenantReport, tenantError := load.Close()
+		report.AddTenant(history.Tenant(1+index), tenantReport)
+		err = errors.Join(err, tenantError)
+	}
+	return report, errors.Join(err, i.ctx.Err())
+}
+
+func (i *injector) injectFaults() {
+	recorder := i.load.Recorder
 	i.recorder.Store(recorder)
 	defer i.recorder.Store(nil)
+	defer close(i.faultsEnded)
+	if i.config.IsCombined {
+		defer i.backups.running.Wait()
+		if err := i.startTenants(); err != nil {
+			recorder.RecordFailure("start the tenants: %v", err)
+			return
+		}
+	}
 	deadline, names := time.Now().Add(i.config.Duration), ListFaults(i.config.HasZones)
 	available, _ := i.config.getFaults()
 	for index := 0; i.ctx.Err() == nil && (index < len(i.config.Faults) || time.Now().Before(deadline)); index++ {
@@ -152,10 +204,19 @@ func (i *injector) injectFaults(load *workload.Workload) {
 		i.sleepUpTo(4 * time.Second)
 		i.archiveTiles()
 		recorder.RecordNote("fault %d: %s", index, name)
+		if i.config.IsCombined {
+			i.startBackup()
+		}
 		if err := errors.Join(available[name](i), i.healFaults()); err != nil && i.ctx.Err() == nil {
 			recorder.RecordFailure("fault %d, %s: %v", index, name, err)
 			return
 		}
+		i.waitSenders()
+	}
+}
+
+func (i *injector) waitSenders() {
+	for _, load := range i.loads {
 		load.WaitSenders(i.ctx)
 	}
 }
@@ -227,7 +288,7 @@ func (i *injector) waitUntil(check func(context.Context) error) error {
 // that has not joined yet gives none.
 func (i *injector) findAdminClient() (client api.Client, status coordinator.Status, err error) {
 	for _, member := range i.listMembers() {
-		client = api.Client{URL: member.URL, Token: i.adminToken, HTTP: &http.Client{Timeout: time.Minute}}
+		client = api.Client{URL: member.URL, Token: i.adminToken, HTTP: adminHTTPClient}
 		if err = client.Call(i.ctx, http.MethodGet, "/api/v1/status/cluster", nil, &status); err == nil {
 			break
 		}

@@ -1,7 +1,6 @@
 package injector
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,7 +168,7 @@ func (i *injector) waitServing(nodes []*node) error {
 // selectNextExecutable makes later starts run Config.NextExecutable, if that is set.
 func (i *injector) selectNextExecutable() {
 	for _, n := range i.nodes {
-		n.Executable = cmp.Or(i.config.NextExecutable, n.Executable)
+		n.Executable = i.config.getLastExecutable()
 	}
 }
 
@@ -179,7 +178,11 @@ func (i *injector) restartAll() error {
 	i.recordStep("stop all nodes, to start %s", i.nodes[0].Executable)
 	i.stopNodes(syscall.SIGTERM, i.listMembers()...)
 	i.holdFault()
-	return nil
+	if !i.config.IsCombined {
+		return nil
+	}
+	defer i.refreshDashboards()
+	return i.healFaults()
 }
 
 // restartEach stops and upgrades one node at a time, while the others serve.

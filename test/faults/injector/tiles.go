@@ -3,10 +3,17 @@ package injector
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
+
+	"panedb/internal/api"
 )
+
+var tileReadsPattern = regexp.MustCompile(`panedb_tile_store_events_total\{event="read"\} (\d+)`)
 
 func (n *node) getTileDirectory() string { return filepath.Join(n.getDataDirectory(), "tiles") }
 
@@ -47,6 +54,21 @@ func (i *injector) damageTiles(damage func(paths []string) error) error {
 	}
 	i.load.RefreshDashboards(i.ctx)
 	return nil
+}
+
+// refreshDashboards follows a restart of all nodes, so the tiles that they read from disk have survived it.
+func (i *injector) refreshDashboards() {
+	for _, load := range i.loads {
+		load.RefreshDashboards(i.ctx)
+	}
+	for _, member := range i.listMembers() {
+		client := api.Client{URL: member.URL, HTTP: adminHTTPClient}
+		metrics, _ := client.Send(i.ctx, http.MethodGet, "/metrics", nil, nil) // A failure counts as no read.
+		if match := tileReadsPattern.FindSubmatch(metrics); match != nil {
+			count, _ := strconv.Atoi(string(match[1])) // The pattern matches only digits.
+			i.storedTileReads = max(i.storedTileReads, count)
+		}
+	}
 }
 
 func (i *injector) deleteTiles() error { return i.damageTiles(i.deleteHalfOfFiles) }

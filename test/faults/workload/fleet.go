@@ -46,25 +46,32 @@ func (w *Workload) startFleet(ctx context.Context, clients *sync.WaitGroup) {
 func (w *Workload) finishFleet(ctx context.Context) {
 	Sleep(ctx, time.Until(w.fleetStartTime.Add(minFleetDuration)))
 	through := time.Now().UnixMilli()
-	form := url.Values{
-		"query": {fmt.Sprintf(`{__name__=~"fleet_.*",run=%q}[%dms]`, w.fleet.Run, through-w.fleet.Origin+1)},
-		"time":  {formatSeconds(through)}, "min_watermark": {formatSeconds(through)}, "timeout": {queryTimeout},
-	}
+	w.fleetReadThrough = through
 	isRead := w.requireCondition(ctx, "the backlog of the fleet is not accepted", func() bool {
 		return w.Recorder.Inspect(func(checker *history.Checker) bool { return checker.HasDelivered(through) })
-	}) && w.requireCondition(ctx, "the samples of the fleet cannot be read", func() bool {
-		status, _, body := w.post(ctx, w.config.GetURLs()[0]+"/api/v1/query", formContentType, strings.NewReader(form.Encode()))
-		if status == http.StatusOK {
-			w.Recorder.Record(history.Event{FleetRead: &history.FleetRead{Through: through, Body: body}})
-		}
-		return status == http.StatusOK
-	})
+	}) && w.readFleet(ctx, w.config.GetURLs()[0], 0)
 	end := history.Event{EndsNotifications: true}
 	if isRead && !waitUntil(ctx, func() bool { return w.Recorder.RecordIf((*history.Checker).HasAllNotifications, end) }) {
 		w.Recorder.Record(end)
 		rules, err := w.listRules(ctx, w.config.GetURLs()[0])
 		w.Recorder.RecordNote("notifications are missing; rules: %+v, error: %v", rules, err)
 	}
+}
+
+// readFleet records the fleet's samples up to fleetReadThrough, and reports whether it did. backup is that of history.Query.
+func (w *Workload) readFleet(ctx context.Context, nodeURL string, backup int) bool {
+	through := w.fleetReadThrough
+	form := url.Values{
+		"query": {fmt.Sprintf(`{__name__=~"fleet_.*",run=%q}[%dms]`, w.fleet.Run, through-w.fleet.Origin+1)},
+		"time":  {formatSeconds(through)}, "min_watermark": {formatSeconds(through)}, "timeout": {queryTimeout},
+	}
+	return w.requireCondition(ctx, "the samples of the fleet cannot be read", func() bool {
+		status, _, body := w.post(ctx, nodeURL+"/api/v1/query", formContentType, strings.NewReader(form.Encode()))
+		if status == http.StatusOK {
+			w.Recorder.Record(history.Event{FleetRead: &history.FleetRead{Through: through, Body: body, Backup: backup}})
+		}
+		return status == http.StatusOK
+	})
 }
 
 // receiveAlerts stands in for Alertmanager's POST /api/v2/alerts.
@@ -84,7 +91,7 @@ func (w *Workload) listRules(ctx context.Context, nodeURL string) (rules []ruleS
 	var data struct {
 		Groups []struct{ Rules []ruleStatus }
 	}
-	client := api.Client{URL: nodeURL, HTTP: w.client}
+	client := api.Client{URL: nodeURL, Tenant: w.layout.Tenant.GetName(), HTTP: w.client}
 	err = client.Call(ctx, http.MethodGet, "/api/v1/rules", url.Values{"exclude_alerts": {"true"}}, &data)
 	for _, group := range data.Groups {
 		rules = append(rules, group.Rules...)

@@ -50,7 +50,7 @@ func (w *Workload) listRows(write history.Write, random *rand.Rand) (rows []row)
 	hasIrregularLabels := random.IntN(10) == 0
 	for _, scrape := range write.Scrapes {
 		for _, sample := range w.layout.ListSamples(scrape) {
-			next := row{labels: prompb.FromLabels(w.layout.GetLabels(sample), nil), timestamp: w.layout.GetTimestamp(scrape), value: sample.GetValue(write.Variant)}
+			next := row{labels: prompb.FromLabels(w.layout.GetLabels(sample), nil), timestamp: w.layout.GetTimestamp(scrape), value: w.layout.GetValue(sample, write.Variant)}
 			if hasIrregularLabels {
 				next.labels = append(next.labels, prompb.Label{Name: "empty"})
 				random.Shuffle(len(next.labels), func(a, b int) { next.labels[a], next.labels[b] = next.labels[b], next.labels[a] })

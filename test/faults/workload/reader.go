@@ -148,17 +148,17 @@ func (w *Workload) waitFreshWatermark(ctx context.Context) {
 
 // readEverything reads every series over the whole run, with a min_watermark after the last write.
 // The nodes take turns by shard, and each reads shard 0. The first queries also test an expression.
-func (w *Workload) readEverything(ctx context.Context) {
-	now, urls := time.Now().UnixMilli(), w.config.GetURLs()
-	query := history.Query{Service: history.All, Start: w.layout.Origin, End: now + history.WitnessWidth, MinWatermark: now}
+// It reads through the time end. backup is that of history.Query. The result reports whether every query was answered.
+func (w *Workload) readEverything(ctx context.Context, urls []string, end int64, backup int) bool {
+	query := history.Query{Service: history.All, Start: w.layout.Origin, End: end + history.WitnessWidth, MinWatermark: end, Backup: backup}
 	for turn := range len(urls) + w.config.ShardCount - 1 {
 		query.Shard, query.Expression = max(0, turn-len(urls)+1), max(0, len(history.Expressions)-1-turn)
 		if !w.requireAnswer(ctx, urls[turn%len(urls)], query) {
-			return
+			return false
 		}
 	}
 	query.Service, query.Shard, query.Expression, query.HasHistograms = 0, 0, 0, true
-	w.requireAnswer(ctx, urls[0], query)
+	return w.requireAnswer(ctx, urls[0], query)
 }
 
 // requireAnswer repeats a query until it succeeds, and reports whether it did.

@@ -182,7 +182,10 @@ func (w *Workload) deliverBlock(ctx context.Context, nodeURL string, block []his
 	}
 	format := formats[history.RemoteWrite1]
 	delivery := history.Delivery{URL: nodeURL, Samples: block, SentAt: w.Recorder.GetTime()}
-	delivery.Status, _, delivery.Body = w.post(ctx, nodeURL+format.path, format.contentType, bytes.NewReader(format.encode(rows)))
+	var header http.Header
+	delivery.Status, header, delivery.Body = w.post(ctx, nodeURL+format.path, format.contentType, bytes.NewReader(format.encode(rows)))
+	deduplicatedCount, _ := strconv.Atoi(header.Get("X-Panedb-Samples-Deduplicated")) // Most replies have no such header.
+	delivery.HasDeduplicated = deduplicatedCount > 0
 	w.Recorder.Record(history.Event{Delivery: &delivery})
 	if delivery.Status == http.StatusNoContent {
 		w.outages.addAcknowledgement()

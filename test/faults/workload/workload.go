@@ -40,6 +40,10 @@ type Config struct {
 	Senders []string
 	// FleetScale gives each sender that many times 6 hosts. 0 means 1.
 	FleetScale int
+	// HasBursts adds concurrent writes to one node and few partitions, which the node combines.
+	HasBursts bool
+	// HasMarker adds the tenant's marker, and reads the routes that could show another's.
+	HasMarker bool
 	// GetURLs returns the client addresses of the current nodes.
 	GetURLs func() []string
 	// HasRules is set if the cluster has loaded the file of history.FormatRuleFile.
@@ -59,9 +63,10 @@ type Workload struct {
 	// Recorder also takes the notes and failures of a fault injector.
 	Recorder *history.Recorder
 
-	config Config
-	layout history.Layout
-	client *http.Client
+	config       Config
+	layout       history.Layout
+	client       *http.Client
+	stopReceiver func() error
 	// watermark is that of a recent answer.
 	watermark atomic.Int64
 
@@ -72,41 +77,59 @@ type Workload struct {
 	longBackoffCount atomic.Int64
 	// isDraining ends the lag of the Delayed sender.
 	isDraining atomic.Bool
+	// firstSlot is the first that the witnessed series have a schedule for.
+	firstSlot int
+	// fleetReadThrough is the end of the final read of the fleet, or 0.
+	fleetReadThrough int64
 }
 
-// Run loads history, and keeps writing and querying while injectFaults runs. That function returns
-// with all faults healed. Run then requires that every write completes, and that every node
-// returns every acknowledged sample.
+// Run is Open, Drive and Close.
 func Run(ctx context.Context, config Config, injectFaults func(*Workload)) (history.Report, error) {
-	now := time.Now()
-	w := &Workload{
-		config: config,
-		layout: history.Layout{
-			Run:        fmt.Sprintf("faults-%d-%d", config.Seed, now.Unix()),
-			Origin:     alignToPane(now.Add(-historySpan).UnixMilli()),
-			ShardCount: config.ShardCount,
-		},
-		client: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
-	}
-	if config.HasRules {
-		w.layout.RecordedSince = now.Add(-recordedSpan).UnixMilli()
-	}
-	defer w.client.CloseIdleConnections()
-	senders, err := history.ParseSenders(config.Senders)
+	w, err := Open(config)
 	if err != nil {
 		return history.Report{}, err
 	}
-	w.fleet = history.Fleet{Run: w.layout.Run, Senders: senders, Scale: max(config.FleetScale, 1), HasReceiver: config.ReceiverAddress != ""}
+	w.Drive(ctx, injectFaults)
+	report, err := w.Close()
+	return report, errors.Join(err, ctx.Err())
+}
+
+// Open creates the record and starts the receiver of the tenant history.Anonymous.
+func Open(config Config) (*Workload, error) {
+	now := time.Now()
+	return openWithLayout(config, history.Layout{
+		Run:        fmt.Sprintf("faults-%d-%d", config.Seed, now.Unix()),
+		Origin:     alignToPane(now.Add(-historySpan).UnixMilli()),
+		ShardCount: config.ShardCount,
+	})
+}
+
+func openWithLayout(config Config, layout history.Layout) (*Workload, error) {
+	w := &Workload{config: config, layout: layout, client: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}}
+	if config.HasRules {
+		w.layout.RecordedSince = time.Now().Add(-recordedSpan).UnixMilli()
+	}
+	senders, err := history.ParseSenders(config.Senders)
+	if err != nil {
+		return nil, err
+	}
+	w.fleet = history.Fleet{Run: w.layout.Run, Senders: senders, Scale: max(config.FleetScale, 1), HasReceiver: config.ReceiverAddress != "", Tenant: layout.Tenant}
 	if w.Recorder, err = history.NewRecorder(config.RecordPath, w.layout, config.Log); err != nil {
-		return history.Report{}, err
+		return nil, err
 	}
-	stopReceiver, receiverError := w.startReceiver()
-	if receiverError == nil {
-		w.runPhases(ctx, injectFaults)
-		receiverError = stopReceiver()
+	if w.stopReceiver, err = w.startReceiver(); err != nil {
+		_, closeError := w.Recorder.Close()
+		return nil, errors.Join(err, closeError)
 	}
+	return w, nil
+}
+
+// Close completes the record, and returns the checker's report.
+func (w *Workload) Close() (history.Report, error) {
+	defer w.client.CloseIdleConnections()
+	receiverError := w.stopReceiver()
 	report, err := w.Recorder.Close()
-	return report, errors.Join(receiverError, err, ctx.Err())
+	return report, errors.Join(receiverError, err)
 }
 
 // startReceiver returns a function that stops the receiver, and waits for its requests.
@@ -122,7 +145,10 @@ func (w *Workload) startReceiver() (stop func() error, err error) {
 	return func() error { return server.Shutdown(context.Background()) }, nil
 }
 
-func (w *Workload) runPhases(ctx context.Context, injectFaults func(*Workload)) {
+// Drive loads history, and keeps writing and querying while injectFaults runs. That function returns
+// with all faults healed. Drive then requires that every write completes, and that every node
+// returns every acknowledged sample.
+func (w *Workload) Drive(ctx context.Context, injectFaults func(*Workload)) {
 	var clients, senders sync.WaitGroup
 	defer senders.Wait()
 	ctx, stopSenders := context.WithCancel(ctx)
@@ -154,6 +180,12 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*Workload)) 
 	case <-historyLoaded:
 		w.startFleet(ctx, &senders)
 		w.waitFreshWatermark(ctx)
+		if w.config.HasBursts {
+			clients.Go(func() { w.runBursts(load, requests) })
+		}
+		if w.config.HasMarker {
+			clients.Go(func() { w.runListings(load) })
+		}
 		w.Recorder.RecordNote("history is loaded")
 		injectFaults(w)
 		w.Recorder.RecordNote("the faults have ended")
@@ -171,8 +203,8 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*Workload)) 
 	if !timer.Stop() {
 		w.Recorder.RecordFailure("writes were still refused %s after the faults", ConvergenceTimeout)
 	}
-	if !w.config.OmitsWitnesses {
-		w.readEverything(ctx)
+	if !w.config.OmitsWitnesses && w.readEverything(ctx, w.config.GetURLs(), time.Now().UnixMilli(), 0) && w.config.HasBursts {
+		w.Recorder.Record(history.Event{EndsWrites: true})
 	}
 }
 
@@ -202,11 +234,19 @@ func (w *Workload) pickURL(random *rand.Rand) string {
 
 // post returns the status, header and body of a response, or status 0 and the error's text.
 func (w *Workload) post(ctx context.Context, address, contentType string, body io.Reader) (int, http.Header, string) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
+	return w.sendRequest(ctx, http.MethodPost, address, contentType, body)
+}
+
+// sendRequest is post with any method.
+func (w *Workload) sendRequest(ctx context.Context, method, address, contentType string, body io.Reader) (int, http.Header, string) {
+	request, err := http.NewRequestWithContext(ctx, method, address, body)
 	if err != nil {
 		return 0, nil, err.Error()
 	}
 	request.Header.Set("Content-Type", contentType)
+	if name := w.layout.Tenant.GetName(); name != "" {
+		request.Header.Set("X-Scope-OrgID", name)
+	}
 	response, err := w.client.Do(request)
 	if err != nil {
 		return 0, nil, err.Error()

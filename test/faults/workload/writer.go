@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -67,7 +68,7 @@ func (w *Workload) runWriters(load, requests context.Context, historyLoaded chan
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
-	planned, nextSlot := schedule{}, 0
+	planned, nextSlot := schedule{}, w.firstSlot
 	semaphore := make(chan struct{}, historyConcurrency)
 	for tick := (w.layout.Origin - maxLead) / tickWidth; load.Err() == nil; tick++ {
 		for ; w.layout.Origin+int64(nextSlot)*history.SlotWidth-maxLead <= tick*tickWidth; nextSlot++ {
@@ -95,11 +96,11 @@ func (w *Workload) runWriters(load, requests context.Context, historyLoaded chan
 	}
 }
 
-// sendWrite retries, on random nodes and in random formats, until the reply is final. If a batch is partly refused, its
-// scrapes are resent one by one, so that the record has an outcome for each.
+// sendWrite retries, on random nodes and in random formats, until the reply is final. The first attempt goes to write.URL,
+// if that is set. If a batch is partly refused, its scrapes are resent one by one, so that the record has an outcome for each.
 func (w *Workload) sendWrite(ctx context.Context, write history.Write, random *rand.Rand) {
-	for ctx.Err() == nil {
-		write.URL, write.Format = w.pickURL(random), drawFormat(write, random)
+	for preferredURL := write.URL; ctx.Err() == nil; preferredURL = "" {
+		write.URL, write.Format = cmp.Or(preferredURL, w.pickURL(random)), drawFormat(write, random)
 		format := formats[write.Format]
 		body := format.encode(w.listRows(write, random))
 		reply := history.Reply{Write: write, SentAt: w.Recorder.GetTime()}
