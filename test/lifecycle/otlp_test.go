@@ -19,7 +19,6 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/internal/localcluster"
-	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
@@ -79,8 +78,7 @@ func (l *otlpLoad) sendExport(nodeURL string, timestamp int64) {
 	for _, stream := range listCollidingStreams() {
 		points = append(points, stream.NewPoint(timestamp, 1))
 	}
-	// Deltas of one millisecond are told apart only within the lateness window. A later resend is refused.
-	for offset := int64(0); offset < 3 && time.Now().UnixMilli()-timestamp < topology.MaxLateness/2; offset++ {
+	for offset := range int64(3) { // These deltas end in one millisecond.
 		points = append(points, otlptest.Point{Stream: otlptest.Stream{Name: "short", Kind: otlptest.DeltaSum}, Start: timestamp*1e6 + offset, End: timestamp*1e6 + offset + 1, Value: 1})
 	}
 	harness.Export(l.t, nodeURL, points...)
