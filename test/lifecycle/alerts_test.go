@@ -40,6 +40,16 @@ type alertReceiver struct {
 	mutex     sync.Mutex
 	received  map[string][]firing
 	firstSeen map[string]time.Time
+	// delivered is received with those changes.
+	delivered map[string][]delivery
+	// restartCount counts the restarts that have begun.
+	restartCount int
+}
+
+// delivery is a change that differs from the previous one of its alert.
+type delivery struct {
+	firing
+	restartCount int
 }
 
 // maxCommitDelay exceeds the interval between epochs and a restart.
@@ -61,6 +71,9 @@ func (r *alertReceiver) startServer(t *testing.T) string {
 			if alert.Resolved() {
 				next.end = alert.EndsAt.Unix()
 			}
+			if earlier := r.delivered[key]; len(earlier) == 0 || earlier[len(earlier)-1].firing != next {
+				r.delivered[key] = append(earlier, delivery{next, r.restartCount})
+			}
 			firstSeen, isRepeated := r.firstSeen[fmt.Sprint(key, next)]
 			if !isRepeated {
 				r.firstSeen[fmt.Sprint(key, next)] = time.Now()
@@ -72,6 +85,22 @@ func (r *alertReceiver) startServer(t *testing.T) string {
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+// requireOrderedReplays requires that an alert returns to an earlier change only when its rule moves, which a restart
+// causes twice, and that it then repeats every later change in order. It requires the mutex.
+func (r *alertReceiver) requireOrderedReplays(t *testing.T, key string) {
+	previousIndex, replayCount := -1, 0
+	for _, next := range r.delivered[key] {
+		index := slices.Index(r.received[key], next.firing)
+		if index < previousIndex {
+			replayCount++
+			require.LessOrEqual(t, replayCount, 2*next.restartCount, "replays of %s: %v", key, r.delivered[key])
+		} else {
+			require.Equal(t, previousIndex+1, index, "a replay of %s skips a change: %v", key, r.delivered[key])
+		}
+		previousIndex = index
+	}
 }
 
 // findMissingFiring checks the periods from the second start through end.
@@ -116,7 +145,8 @@ func TestRollingUpgradeLosesAndRepeatsNoPage(t *testing.T) {
 		t.Skip("takes 4 minutes")
 	}
 	t.Parallel()
-	ruleFile, receiver := "groups:\n- name: clock\n  interval: 5s\n  rules:\n", &alertReceiver{received: map[string][]firing{}, firstSeen: map[string]time.Time{}}
+	ruleFile := "groups:\n- name: clock\n  interval: 5s\n  rules:\n"
+	receiver := &alertReceiver{received: map[string][]firing{}, firstSeen: map[string]time.Time{}, delivered: map[string][]delivery{}}
 	for metric := range clockMetricCount {
 		ruleFile += fmt.Sprintf(periodicRules, metric)
 	}
@@ -135,6 +165,9 @@ func TestRollingUpgradeLosesAndRepeatsNoPage(t *testing.T) {
 	}
 	waitForPages()
 	for step, index := range []int{0, 1, 0, 2, 0} {
+		receiver.mutex.Lock()
+		receiver.restartCount++
+		receiver.mutex.Unlock()
 		restartWith(t, cluster.Nodes[index], map[bool]string{true: previous, false: harness.Executable}[step == 2])
 		harness.WaitReady(t, cluster)
 		if step < 3 {
@@ -148,6 +181,7 @@ func TestRollingUpgradeLosesAndRepeatsNoPage(t *testing.T) {
 	defer receiver.mutex.Unlock()
 	require.Len(t, receiver.received, clockMetricCount*(len(hostLags)+2))
 	for key, firings := range receiver.received {
+		receiver.requireOrderedReplays(t, key)
 		if strings.HasPrefix(key, "Always") {
 			require.Len(t, firings, 1, key)
 			continue
