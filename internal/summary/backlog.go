@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"sync"
@@ -54,6 +55,7 @@ type backlog struct {
 	throughput work.Throughput
 	// congestedAt is when the backlog last exceeded congestedDelay.
 	updatedAt, congestedAt time.Time
+	waits                  waitTracker
 }
 
 // admission is one read in a backlog.
@@ -61,6 +63,7 @@ type admission struct {
 	flow  flow
 	scan  sharedScan
 	order batchOrder
+	wait  *list.Element
 }
 
 // getOrder returns the batchOrder of one scan of the read.
@@ -80,6 +83,10 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 		b.throughput = work.Throughput{ServedCost: time.Duration(coreCount) * sharedLimits.batch / assumedSlowdown, BusyTime: sharedLimits.batch}
 	}
 	b.updateBusyTime()
+	age, _ := work.GetAge(ctx)
+	if err := b.waits.checkWait(waitClass{request.origin.Tenant, request.getTier()}, age); err != nil {
+		return nil, err
+	}
 	own, scan, cost := flow{request.origin.Tenant, request.origin.Shape, request.getTier()}, sharedScan{request.family, request.getTier()}, request.cost
 	limits, sharerCount := unsharedLimits, b.readCounts[scan]
 	if sharerCount > 0 || request.isRepeated || b.hasSharedScans() {
@@ -93,9 +100,8 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
 	b.costs[own], b.readCounts[scan], b.readCount = b.costs[own]+cost, b.readCounts[scan]+1, b.readCount+1
-	age, _ := work.GetAge(ctx)
 	order := batchOrder{tenant: own.tenant, tier: own.tier, dueAt: time.Now().Add(delay - age), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
-	return &admission{own, scan, order}, nil
+	return &admission{own, scan, order, b.waits.addRead(waitClass{own.tenant, own.tier})}, nil
 }
 
 // release removes a read, unless a is nil.
@@ -112,6 +118,7 @@ func (b *backlog) release(a *admission, isServed bool) {
 	subtractCount(b.costs, a.flow, a.order.addedCost)
 	subtractCount(b.readCounts, a.scan, 1)
 	b.readCount--
+	b.waits.removeRead(waitClass{a.flow.tenant, a.flow.tier}, a.wait)
 }
 
 // subtractCount deletes a key whose count reaches 0.
