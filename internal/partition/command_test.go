@@ -133,6 +133,7 @@ func FuzzDecodeWriteCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		if write, err := decodeCommand(command); err == nil {
+			write.flags = addDeltaFlag(write.flags, write.deltas) // A command without samples has no deltas, whatever its flag says.
 			again, err := decodeCommand(write.appendTo(nil))
 			require.NoError(t, err)
 			require.Equal(t, formatCommand(write), formatCommand(again))
