@@ -87,7 +87,7 @@ func (r *tenantRun) sendUnits(ctx context.Context, result *Result) error {
 		} else {
 			upload, err := r.uploader.Upload(ctx, r.findCoverage(index, hasMetOtherSource), next.read)
 			result.SampleCount, r.oldestTime = result.SampleCount+upload.SampleCount, min(r.oldestTime, upload.OldestTime)
-			if r.state.newestTime = max(r.state.newestTime, upload.NewestTime); err == nil {
+			if r.state.newestTime = max(r.state.newestTime, upload.NewestTime); err == nil && upload.IsComplete {
 				err = r.state.add(finishedUnit{next.key, upload.OldestTime})
 			}
 			if err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
@@ -98,7 +98,11 @@ func (r *tenantRun) sendUnits(ctx context.Context, result *Result) error {
 		}
 		r.progress.Done.Add(1)
 	}
-	return nil
+	err := r.uploader.UploadDeferred(ctx)
+	if errors.Is(err, backup.ErrSamplesRefused) {
+		r.refusal, err = cmp.Or(r.refusal, err), nil
+	}
+	return err
 }
 
 // findCoverage returns that of the unit at index. A later unit of its source can be in the cluster too, from an earlier run.

@@ -22,6 +22,9 @@ type Uploader struct {
 	epoch     epochInfo
 	historyID string
 	options   restoreOptions
+	// deferredSeries holds the samples of deferred, which is recording.ImportPlan.Deferred, by the coverage of their upload.
+	deferred       rangeMatcher
+	deferredSeries [WholeCoverage + 1][]Series
 }
 
 // NewUploader fails at once for a wrong address or token.
@@ -42,6 +45,11 @@ func (u *Uploader) Begin(ctx context.Context, sources map[string]string, readAll
 		return err
 	}
 	u.epoch, u.options.skipsHistory = epoch, plan.SkipsHistory
+	if !plan.SkipsHistory {
+		if u.deferred, err = newRangeMatcher(plan.Deferred); err != nil {
+			return err
+		}
+	}
 	refused, err := newRangeMatcher(plan.Refused)
 	if err == nil && len(plan.Refused) > 0 {
 		err = readAll(refused.checkSeries)
@@ -78,6 +86,8 @@ type UploadResult struct {
 	OldestTime int64
 	// NewestTime is the newest timestamp that is not too far ahead of the clock to be saved, or 0.
 	NewestTime int64
+	// IsComplete is false if UploadDeferred has yet to save some.
+	IsComplete bool
 }
 
 // Coverage says which other samples the source of an upload has within the time range of each series.
@@ -94,11 +104,9 @@ const (
 
 // Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
 func (u *Uploader) Upload(ctx context.Context, coverage Coverage, read func(visit func(Series) error) error) (UploadResult, error) {
-	result, options := UploadResult{OldestTime: math.MaxInt64}, u.options
-	options.mayInterleave, options.hasWholeRuns = coverage == PartialCoverage, coverage == WholeCoverage
-	refusal, err := u.sendPages(ctx, options, func(send func([]byte) error) error {
-		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
-		err := read(func(series Series) error {
+	result := UploadResult{OldestTime: math.MaxInt64, IsComplete: true}
+	err := u.sendSeries(ctx, coverage, func(send func(Series) error) error {
+		return read(func(series Series) error {
 			for _, timestamp := range series.Timestamps {
 				if result.OldestTime = min(result.OldestTime, timestamp); timestamp <= u.epoch.Clock+batch.MaxClockLead {
 					result.NewestTime = max(result.NewestTime, timestamp)
@@ -106,14 +114,50 @@ func (u *Uploader) Upload(ctx context.Context, coverage Coverage, read func(visi
 			}
 			result.SampleCount += int64(len(series.Timestamps))
 			u.progress.SampleCount.Add(int64(len(series.Timestamps)))
-			return pages.addSeries(series)
+			if start, _, found := u.deferred.findSamples(series); found != nil {
+				deferred := series.selectSamples(func(index int) bool { return index >= start })
+				deferred.Labels = series.Labels.Copy()
+				u.deferredSeries[coverage], series, result.IsComplete = append(u.deferredSeries[coverage], deferred), series.slice(0, start), false
+			}
+			return send(series)
 		})
-		if err != nil {
+	})
+	return result, err
+}
+
+// UploadDeferred follows the last Upload. After ErrSamplesRefused the other samples are saved.
+func (u *Uploader) UploadDeferred(ctx context.Context) (refusal error) {
+	for coverage, all := range u.deferredSeries {
+		if len(all) == 0 {
+			continue
+		} else if _, err := u.waitForEpoch(ctx, map[string]int64{"min_watermark": 0}); err != nil {
+			return err
+		}
+		err := u.sendSeries(ctx, Coverage(coverage), func(send func(Series) error) (err error) {
+			for index := 0; err == nil && index < len(all); index++ {
+				err = send(all[index])
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, ErrSamplesRefused) {
+			return err
+		}
+		refusal, u.deferredSeries[coverage] = cmp.Or(refusal, err), nil
+	}
+	return refusal
+}
+
+func (u *Uploader) sendSeries(ctx context.Context, coverage Coverage, read func(send func(Series) error) error) error {
+	options := u.options
+	options.mayInterleave, options.hasWholeRuns = coverage == PartialCoverage, coverage == WholeCoverage
+	refusal, err := u.sendPages(ctx, options, func(send func([]byte) error) error {
+		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
+		if err := read(pages.addSeries); err != nil {
 			return err
 		}
 		return pages.flush()
 	})
-	return result, cmp.Or(err, refusal)
+	return cmp.Or(err, refusal)
 }
 
 // Finish returns when queries show the samples up to newestTime, or up to the cluster's clock.

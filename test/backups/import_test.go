@@ -32,3 +32,20 @@ func TestImportOfAServerWithTheSameRuleDoublesNoPoint(t *testing.T) {
 		require.Equal(t, map[string]float64{"{}": 281}, harness.Query(t, cluster.URLs()[0], "count_over_time(total[2h])", s.end))
 	}
 }
+
+// The cluster lacks the job, so the rule records it only once the import has sent its inputs, which follow its points.
+func TestImportOfARuleWithItsInputsDoublesNoUnstoredPoint(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cluster := s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: job:load, expr: sum by (job) (load)}]}]")}})
+	s.writeText(cluster, "anonymous", formatScrapes(`load{job="a"}`, s.end-5*minute, s.end+1))
+	s.queryTenant(cluster, "anonymous", "load", s.end)
+	var text strings.Builder
+	for _, name := range []string{"job:load", "load"} {
+		for timestamp := s.end - 4*minute + 7000; timestamp < s.end; timestamp += minute / 4 {
+			fmt.Fprintf(&text, "%s{job=\"b\"} 1 %d\n", name, timestamp/1000)
+		}
+	}
+	s.requireCommand(cluster, "import", harness.WriteFile(t, "history.om", text.String()+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state"))
+	require.Equal(t, map[string]float64{`{job="b"}`: 12}, harness.Query(t, cluster.URLs()[0], `count_over_time(job:load{job="b"}[3m])`, s.end))
+}

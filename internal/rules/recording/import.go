@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/ingest"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -34,6 +35,8 @@ type ImportPlan struct {
 	SkipsHistory bool `json:"skipsHistory"`
 	// The run must not start if it has a sample in Refused.
 	Refused []SampleRange `json:"refused"`
+	// An import sends the samples in Deferred last, when the unstored steps show which of them the rules record from its other samples.
+	Deferred []SampleRange `json:"deferred,omitempty"`
 	// Adoption lets another run of an adopted restore continue with its pending deletions.
 	Adoption Adoption `json:"adoption,omitzero"`
 	// AdoptedWatermark, unless it is 0, is that of the backup whose unstored points the rules compute themselves.
@@ -61,6 +64,10 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 		}
 	}
 	set := s.GetRuleSet()
+	if len(set.RecordedNames) > 0 {
+		selector := ruleset.FormatSelector([]*labels.Matcher{rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, set.RecordedNames)})
+		plan.Deferred = []SampleRange{{Selectors: []string{selector}, MinTime: published.GetSettledTime() - maxStoreRange, MaxTime: math.MaxInt64}}
+	}
 	if set.Start.AlertSince == 0 {
 		return plan, nil
 	}
