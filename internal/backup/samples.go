@@ -53,7 +53,7 @@ type sampleRun struct {
 	omission            string
 	// workDirectory is that of withWorkDirectory.
 	workDirectory string
-	// refusal is one ErrSamplesRefused, or nil.
+	// refusal is one ErrSamplesRefused, or a refusal of metadata, or nil.
 	refusal error
 }
 
@@ -102,7 +102,7 @@ func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory strin
 	if err != nil {
 		return "", err
 	}
-	runs = slices.DeleteFunc(slices.Clone(runs), func(run *sampleRun) bool { return !run.hasBegun })
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *sampleRun) bool { return !run.hasBegun && run.refusal == nil })
 	if err := sendPendingDeletions(ctx, runs); err != nil {
 		return "", err
 	}
@@ -249,14 +249,16 @@ func (r *sampleRun) announceSamples(ctx context.Context) error {
 	return r.beginRestore(ctx, r.manifest.getNewestTime(), restoredLabels)
 }
 
-// sendMetadata omits it for a cluster of an earlier release, which gets it again from the senders.
+// sendMetadata saves what fits, so that a limit costs no sample. It omits all for a cluster of an earlier release, which gets it again from the senders.
 func (r *sampleRun) sendMetadata(ctx context.Context) error {
 	const entriesPerRequest = 200
 	if r.epoch.ClusterVersion < topology.ClusterVersion5 {
 		return nil
 	}
 	for entries := range slices.Chunk(r.manifest.Metadata, entriesPerRequest) {
-		if _, err := r.sendBegin(ctx, beginRequest{Metadata: entries}); err != nil {
+		if _, err := r.sendBegin(ctx, beginRequest{Metadata: entries}); errors.Is(err, batch.MetadataLimit.ID()) {
+			r.refusal = cmp.Or(r.refusal, err)
+		} else if err != nil {
 			return err
 		}
 	}
