@@ -79,6 +79,14 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 	} else if err := s.announceWrite(ctx, options, 0); err != nil {
 		return err
 	}
+	if _, err := s.config.Coordinator.SyncDocuments(ctx); err != nil {
+		return err
+	}
+	for _, claim := range s.getClaims().Claims {
+		if claim.MergeSwitch != 0 && slices.Contains(claim.LeaseIDs, options.restoreID) {
+			s.config.Ingest.RemoveForeignIdentities(states, claim.MergeSwitch)
+		}
+	}
 	return s.config.Ingest.RestoreSenderStates(ctx, states, options.labelSettings)
 }
 

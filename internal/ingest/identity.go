@@ -31,6 +31,7 @@ func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) err
 		if point.IsDelta && !point.IsLegacy {
 			addedHashes[position] = r.distinguishDelta(point)
 		}
+		r.recordFailedScrape(point)
 		for index := point.Start; index < point.End; index++ {
 			row := &r.batch.Rows[index]
 			if r.getHiddenHash(point, index) != 0 {
@@ -111,8 +112,11 @@ func (r *request) identifyCumulativeRow(point *otlp.PointRows, index int, times 
 		return point.Fingerprint
 	}
 	if mergedHash := row.DiscardedLabels; mergedHash != 0 {
-		// job and instance identify a scraped target. Its resource changes with each failure and restart, and its gauges have no start time.
-		if mergedHash == point.ScrapedLabels {
+		// A failed scrape lacks the labels of its target's target_info. Its target may return with other ones.
+		if point.Scraped != nil && (r.failedScrapes[scrapeKey{point.Scraped, row.Timestamp}] || r.isStaleMarker(row)) {
+			if r.mergesStreams {
+				r.setMergeTag(index, partition.EndingTag)
+			}
 			return 0
 		}
 		// A restart can change the type of a removed attribute too, as from "1.9" to "1.10".

@@ -64,6 +64,7 @@ func TestExpiredCopyOfADeltaWithRemovedLabelsIsAResend(t *testing.T) {
 				require.Empty(t, pair.sendPoint(replica, newPodStream("orders", otlptest.DeltaSum, "x"), 0, 1))
 			}
 		}
+		require.Contains(t, pair.sendPoint("a", newPodStream("orders", otlptest.DeltaSum, "y"), 0, 1), "sample-too-late")
 	})
 }
 

@@ -329,17 +329,25 @@ func TestRunsOfAProcessContinueASeriesInAnyOrder(t *testing.T) {
 	require.Equal(t, []float64{0, 1, 2, 3, 4}, cluster.listValues("requests"))
 }
 
-func TestScrapedTargetWithoutItsResourceHashIsOneStream(t *testing.T) {
-	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
-	for index, pid := range []string{"100", "", "200"} {
-		resource := otlptest.Attributes{"service.instance.id": "host:80", "server.port": "80", "url.scheme": "http"}
-		if pid != "" {
-			resource["process_pid"] = pid
+func TestScrapedTargetWithoutItsResourceHashOutlastsItsFailures(t *testing.T) {
+	for _, change := range []labelChange{listRemovals("otel_resource_hash")["removal"], listRemovals("otel_resource_hash", "team")["labeldrop"], {rules: listReplicaRules("team")}} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		for index, pid := range []string{"100", "", "200", "", "100"} {
+			attributes, gauges := []string{"process_pid", pid}, []string{"scrape_samples=1", "up=1", "workers=3"}
+			if pid == "" {
+				attributes, gauges = nil, []string{"scrape_samples=0", "up=0", "workers"}
+			}
+			change.saveExports(cluster.nodes[0], formatScrape(int64(index)*15_000, attributes, gauges...))
 		}
-		point := otlptest.Point{Stream: otlptest.Stream{Resource: resource, Name: "up"}, End: (testNow + int64(index)*15_000) * 1e6, Value: float64(min(len(pid), 1))}
-		require.Empty(t, change.sendPoints(cluster.nodes[0], point))
+		require.Equal(t, []float64{1, 0, 1, 0, 1}, cluster.listValues("up"))
 	}
-	require.Equal(t, []float64{1, 0, 1}, cluster.listValues("up"))
+}
+
+func TestScrapedTargetsWithoutTheirResourceHashDoNotMerge(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
+	change.saveExports(cluster.nodes[0], formatScrape(0, []string{"region", "east"}, "up=1"))
+	reply := change.sendRequest(cluster.nodes[0], cluster.nodes[0].service.ServeOTLP, formatRequest(formatScrape(1000, []string{"region", "west"}, "up=1")), "Content-Type", "application/json")
+	require.Contains(t, reply.Body.String(), "otlp-collision")
 }
 
 func TestStreamsWhoseStartsMoveDoNotAlternate(t *testing.T) {

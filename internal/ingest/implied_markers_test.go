@@ -145,3 +145,19 @@ func TestHistogramAndSummaryWithoutBoundsEndAllTheirSeries(t *testing.T) {
 	require.Len(t, listLiveSeries(samples, 0), 20)
 	require.Len(t, listLiveSeries(samples, 1000), 10)
 }
+
+func TestRemovalOfAFailingTargetEndsNoOtherSource(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	labelChange{}.saveExports(cluster.nodes[0], formatScrape(0, []string{"pid", "1"}, "up=1"))
+	labelChange{}.saveExports(cluster.nodes[0], formatScrape(1000, nil, "up=0"))
+	labelChange{}.saveExports(cluster.nodes[0], formatScrape(2000, nil, "up"))
+	require.Contains(t, listLiveSeries(cluster.listSamples(), 2000), "up=1")
+}
+
+func TestRecoveryEndsAFailureThatHadNoStaleMarkers(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for index, state := range "11001" {
+		labelChange{}.saveExports(cluster.nodes[0], formatScrape(int64(index)*15_000, []string{"pid", "1"}[:2*(state-'0')], "up="+string(state)))
+	}
+	require.Equal(t, []string{"target_info=1", "up=1"}, listLiveSeries(cluster.listSamples(), 60_000))
+}

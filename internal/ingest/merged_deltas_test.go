@@ -123,3 +123,12 @@ func TestHistogramsThatShareOneValueAreNoCopies(t *testing.T) {
 	}
 	require.Equal(t, []float64{5, 5}, cluster.listValues("latency_count"))
 }
+
+func TestRestartedGatewayWithAReplicaRuleContinuesItsStreams(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), labelChange{rules: listReplicaRules("host_name")}
+	for index := range int64(2) {
+		point := otlptest.Stream{Resource: otlptest.Attributes{"host.name": "gateway", "k8s.pod.uid": fmt.Sprint("uid-", index)}, Name: "m"}.NewPoint(testNow+index*15_000, 1)
+		point.Start = (testNow - 3_600_000) * 1e6
+		require.Empty(t, change.sendPoints(cluster.nodes[0], point))
+	}
+}

@@ -19,5 +19,9 @@ func (s *Service) SaveMetadata(ctx context.Context, entries []partition.MetricMe
 	if err := request.saveMetadata(ctx); err != nil {
 		return err
 	}
-	return request.batch.Refusals.Err()
+	// The samples of a restore matter more, and senders repeat their metadata.
+	if refusal := request.batch.Refusals.Err(); refusal != nil {
+		s.config.Logger.Warn("Restored metric metadata is refused", "tenant", request.batch.GetTenant(), "err", refusal)
+	}
+	return nil
 }

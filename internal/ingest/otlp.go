@@ -89,6 +89,7 @@ type otlpColumns struct {
 	// mergesStreams is that of partition.Samples.
 	mergesStreams bool
 	tagOwners     map[uint64]uint64 // see resolveTagCollision
+	failedScrapes map[scrapeKey]bool
 	// probes holds the samples of which some are refused, but not yet known; see locateRefusedRows.
 	probes     []share
 	mergedRows []mergedRow

@@ -16,14 +16,16 @@ import (
 // distinguishDelta follows changeLabels. It returns what point adds to its identity from the merge switch on, which is mostly 0.
 func (r *request) distinguishDelta(point *otlp.PointRows) (addedHash uint64) {
 	row, message := &r.batch.Rows[point.Start], point.Delta.Message
+	valueHash := r.hashValues(point)
 	// Within a sum, a partition cannot compare the values of two deltas with one identity.
 	if point.Delta.HasSeveralWriters || row.DiscardedLabels != 0 {
-		addedHash = r.hashValues(point)
+		addedHash = valueHash
 	}
 	if point.Delta.HasSeveralWriters {
 		message = 0
 	}
-	key := mixHashes(point.Delta.Identity, addedHash, message, row.Hash.Lo, uint64(row.Sender), r.getHiddenHash(point, point.Start))
+	// The ordinal counts equal values, so that any part of the request has only identities of the whole.
+	key := mixHashes(point.Delta.Identity, valueHash, message, row.Hash.Lo, uint64(row.Sender), r.getHiddenHash(point, point.Start))
 	if point.Start < len(r.sourceHashes) {
 		key = mixHashes(key, r.sourceHashes[point.Start])
 	}
@@ -31,7 +33,7 @@ func (r *request) distinguishDelta(point *otlp.PointRows) (addedHash uint64) {
 		r.deltaCounts = map[uint64]uint32{}
 	}
 	if ordinal := r.deltaCounts[key]; ordinal > 0 {
-		addedHash = mixHashes(r.hashValues(point), uint64(ordinal))
+		addedHash = mixHashes(valueHash, uint64(ordinal))
 	}
 	r.deltaCounts[key]++
 	return addedHash

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/internal/partition"
+	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -110,4 +113,45 @@ func TestUpgradeKeepsTheIdentityOfAResentStatsDDelta(t *testing.T) {
 	saveExport(0)
 	saveExport(60_000)
 	require.Equal(t, []float64{20, 20, 20}, cluster.listValues("orders"))
+}
+
+func TestSplitResendDoublesNoDeltaOfOneMetric(t *testing.T) {
+	for _, values := range [][]int{{1, 20, 300, 4000}, {1, 20, 20, 1, 20, 20, 20, 1}} {
+		var totals []float64
+		for _, parts := range [][][]int{{values}, {values, values[:2], values[2:]}} {
+			cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+			for index, part := range parts {
+				reply := sendRequest(cluster.nodes[0].service.ServeOTLP, formatRequest(formatEqualDeltas("library", 0, part...)), "Content-Type", "application/json")
+				require.True(t, index > 0 || strings.Contains(reply.Body.String(), "sample-conflict"), reply.Body.String())
+			}
+			totals = append(totals, cluster.sumValues("orders"))
+		}
+		require.Equal(t, totals[0], totals[1])
+	}
+}
+
+func TestRestoreFromBeforeTheMergeSwitchDoublesNoDelta(t *testing.T) {
+	source, target := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	source.layout.ClusterVersion, source.layout.FoundingVersion = topology.ClusterVersion6, topology.ClusterVersion6
+	export := formatEqualDeltas(statsdScope, 0, 20)
+	labelChange{}.saveExports(source.nodes[0], export)
+	labelChange{}.saveExports(target.nodes[0], export)
+	local, err := source.nodes[0].partitions.Get(0)
+	require.NoError(t, err)
+	encoded := local.ExportSenderStates(partition.Identities, source.nodes[0].listSeriesIDs(t))[0]
+	samples, service := source.listSamples(), target.nodes[0].service
+	service.config.GetReplicaDeltas = func() topology.ReplicaDeltas { return topology.UndeclaredDeltas }
+	states := []SenderState{{samples[0].Labels, encoded}}
+	service.RemoveForeignIdentities(states, testNow+1)
+	require.NoError(t, service.RestoreSenderStates(t.Context(), states, 0))
+	require.NoError(t, service.Append(t.Context(), samples, AppendOptions{Imported: true}))
+	labelChange{}.saveExports(target.nodes[0], export)
+	require.Equal(t, []float64{20}, target.listValues("orders"))
+}
+
+func (n *testNode) listSeriesIDs(t *testing.T) []store.SeriesID {
+	reader, err := n.partitions.OpenCurrentReader(0, tenant.Anonymous)
+	require.NoError(t, err)
+	defer reader.Close()
+	return reader.Select(nil, 0, testNow+topology.MaxLateness)
 }

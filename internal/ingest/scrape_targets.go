@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/topology"
@@ -40,11 +42,29 @@ type scrapedResource struct {
 // failureMetrics matches the series of a failed scrape.
 var failureMetrics = labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, otlp.UpName+"|"+otlp.TargetInfoName+"|scrape_.+")
 
-func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]string) map[topology.PartitionID][]*scrape {
-	type scrapeKey struct {
-		resource  *otlp.Resource
-		timestamp int64
+type scrapeKey struct {
+	resource  *otlp.Resource
+	timestamp int64
+}
+
+func (r *request) isStaleMarker(row *batch.Row) bool {
+	if sample := r.batch.GetHistogram(row); sample != nil {
+		return value.IsStaleNaN(sample.Sum)
 	}
+	return value.IsStaleNaN(row.Value)
+}
+
+// recordFailedScrape adds point to r.failedScrapes if it is an up of 0.
+func (r *request) recordFailedScrape(point *otlp.PointRows) {
+	if row := &r.batch.Rows[point.Start]; point.Target != nil && row.Value == 0 && !r.isStaleMarker(row) {
+		if r.failedScrapes == nil {
+			r.failedScrapes = map[scrapeKey]bool{}
+		}
+		r.failedScrapes[scrapeKey{point.Target, row.Timestamp}] = true
+	}
+}
+
+func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]string) map[topology.PartitionID][]*scrape {
 	known, scrapes := map[scrapeKey]*scrape{}, map[topology.PartitionID][]*scrape{}
 	for index := range points {
 		point := &points[index]
@@ -61,7 +81,7 @@ func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]st
 				scrapes[row.Partition] = append(scrapes[row.Partition], found)
 			}
 		}
-		if value.IsStaleNaN(row.Value) || r.batch.GetHistogram(row) != nil {
+		if r.isStaleMarker(row) {
 			found.hasMarker = true
 		} else {
 			found.isUp, found.hasFailed = found.isUp || row.Value != 0, found.hasFailed || row.Value == 0
@@ -152,14 +172,26 @@ func (s *scrape) endFailures(own *recentSeries, others []scrapedResource) (endin
 				attributes.Del(label.Name)
 			}
 		})
-		if (s.sender != 0 || own.getStateAt(s.timestamp-1) == stateEnded) && other.getStateAt(s.timestamp-1) == stateZero && hasAttributes(s.attributes, attributes.Labels()) {
+		if (s.sender != 0 || resumesAt(own, s.timestamp)) && other.getStateAt(s.timestamp-1) == stateZero && hasAttributes(s.attributes, attributes.Labels()) {
 			endings = append(endings, s.newEnding(other.recentSeries, s.timestamp, failureMetrics))
 		}
 	}
 	return endings
 }
 
-// endSuccess also ends own at a success that has arrived before s.
+// resumesAt reports whether a series has ended before timestamp, or has missed two scrapes. A Collector that restarts sends no stale markers.
+func resumesAt(up *recentSeries, timestamp int64) bool {
+	count, _ := slices.BinarySearchFunc(up.samples, timestamp, func(sample recentSample, target int64) int { return cmp.Compare(sample.timestamp, target) })
+	if up.getStateAt(timestamp-1) == stateEnded {
+		return true
+	} else if count < 2 {
+		return false
+	}
+	last, previous := up.samples[count-1].timestamp, up.samples[count-2].timestamp
+	return timestamp-last > (last-previous)*5/2
+}
+
+// endSuccess also ends own at a success that has arrived before s. A target that was failing already has stale markers only when it is removed.
 func (s *scrape) endSuccess(own *recentSeries, others []scrapedResource) (endings []seriesEnding) {
 	if own.getStateAt(s.timestamp-1) == stateNonzero || own.getStateAt(s.timestamp) == stateNonzero {
 		return nil
@@ -167,7 +199,7 @@ func (s *scrape) endSuccess(own *recentSeries, others []scrapedResource) (ending
 	others = slices.DeleteFunc(others, func(other scrapedResource) bool { return !hasAttributes(other.attributes, s.attributes) })
 	isLive := func(other scrapedResource) bool { return other.getStateAt(s.timestamp-1) == stateNonzero }
 	liveIndex := slices.IndexFunc(others, isLive)
-	if liveIndex >= 0 && (!s.hasMarker || slices.ContainsFunc(others[liveIndex+1:], isLive)) {
+	if liveIndex >= 0 && (!s.hasMarker || own.getStateAt(s.timestamp-1) == stateZero || slices.ContainsFunc(others[liveIndex+1:], isLive)) {
 		return nil
 	} else if liveIndex >= 0 {
 		endings = append(endings, s.newEnding(others[liveIndex].recentSeries, s.timestamp))

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -50,4 +51,16 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 		shares = append(shares, share{partition: id, command: partition.EncodeStateRestore(s.config.GetReplicaDeltas(), keys[id], encoded[id])})
 	}
 	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
+}
+
+// RemoveForeignIdentities takes the merge switch of the source of validated states. Between that and the switch of this
+// cluster, the two give some deltas different identities. A delta without one is compared by its time and value instead.
+func (s *Service) RemoveForeignIdentities(states []SenderState, sourceSwitchTime int64) {
+	switchTime, isChosen := s.getSwitchTime(&s.mergeSwitch)
+	if !isChosen && s.config.View.Map().FoundingVersion >= s.mergeSwitch.version {
+		switchTime = math.MinInt64
+	}
+	for index := range states {
+		states[index].Encoded = partition.RemoveDeltaRecords(states[index].Encoded, min(switchTime, sourceSwitchTime), max(switchTime, sourceSwitchTime))
+	}
 }

@@ -35,8 +35,8 @@ type sumKey struct {
 type pendingSum struct {
 	key     sumKey
 	indexes []int
-	// tags has those of indexes, and repeats the indexes of their further copies in the write.
-	tags    map[DeltaTag]bool
+	// tags has the tag of each of indexes, and repeats the indexes of their further copies in the write.
+	tags    map[DeltaTag]int
 	repeats []int
 }
 
@@ -83,16 +83,18 @@ func (a *appender) addToSum(index int) (isAdded bool) {
 		position--
 	}
 	if position < 0 {
-		position, sums = len(sums), append(sums, &pendingSum{key: key, tags: map[DeltaTag]bool{}})
+		position, sums = len(sums), append(sums, &pendingSum{key: key, tags: map[DeltaTag]int{}})
 		a.sums.pending[key.id], a.sums.pendingIDs = sums, append(a.sums.pendingIDs, key.id)
 	}
 	sum := sums[position]
-	if sum.tags[tag] {
+	a.outcomes[index] = summed
+	if first, isRepeated := sum.tags[tag]; !isRepeated {
+		sum.tags[tag], sum.indexes = index, append(sum.indexes, index)
+	} else if write.values[first] == write.values[index] && (!key.isHistogram || write.histograms[first].Equals(write.histograms[index])) {
 		sum.repeats = append(sum.repeats, index)
 	} else {
-		sum.tags[tag], sum.indexes = true, append(sum.indexes, index)
+		a.outcomes[index] = store.Conflict
 	}
-	a.outcomes[index] = summed
 	return true
 }
 
@@ -199,7 +201,8 @@ func (a *appender) acknowledgeExpiredDeltas() {
 	r, write := a.replica, a.write
 	for index, tag := range write.deltas {
 		outcome, end := a.outcomes[index], write.timestamps[index]
-		if (outcome == store.Conflict || outcome == store.TooLate) && end < r.GetOldestAcceptedTime() && r.expiredDeltas.Contains(write.references[index], end, tag) {
+		if (outcome == store.Conflict || outcome == store.TooLate) && end < r.GetOldestAcceptedTime() &&
+			(r.expiredDeltas.Contains(write.references[index], end, tag) || r.expiredDeltas.HasCopy(write.references[index], write.newDeltaRecord(index))) {
 			a.outcomes[index] = store.Duplicate
 		}
 	}

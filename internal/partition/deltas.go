@@ -110,11 +110,8 @@ func (a *appender) findMovedDeltas() {
 func (a *appender) refuseUnknownLateDeltas() {
 	r, write := a.replica, a.write
 	for index, tag := range write.deltas {
-		if write.mergesStreams && len(write.mergeTags) > 0 && write.mergeTags[index] != 0 {
-			continue // It may be saved under the identity that it has in another replica.
-		}
 		if end := write.timestamps[index]; tag != 0 && a.outcomes[index] == store.Duplicate && end < r.GetOldestAcceptedTime() &&
-			r.expiredDeltas.IsUnsaved(write.references[index], end, tag) {
+			r.expiredDeltas.IsUnsaved(write.references[index], end, tag) && !r.expiredDeltas.HasCopy(write.references[index], write.newDeltaRecord(index)) {
 			a.outcomes[index] = store.TooLate
 		}
 	}

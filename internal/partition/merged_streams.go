@@ -23,6 +23,9 @@ func NewMergeTag(hash uint32, age int64) MergeTag {
 	return MergeTag(min(uint64(age), math.MaxUint32))<<32 | MergeTag(max(hash, 1))
 }
 
+// EndingTag is that of a sample that belongs to no stream, and lets any other take its series over. It needs Samples.MergesStreams.
+const EndingTag MergeTag = math.MaxUint64
+
 func (t MergeTag) getHash() uint32 { return uint32(t) }
 func (t MergeTag) getAge() int64   { return int64(t >> 32) }
 
@@ -40,19 +43,21 @@ func (s *senderStreams) refuseCollisions(write *writeCommand, outcomes []store.O
 	}
 }
 
-// The fingerprint of an ownership of senderStreams has three fields. Only a write with mergesStreams sets the first two.
+// The fingerprint of an ownership of senderStreams has four fields. Only a write with mergesStreams sets the first three.
 //
-//	| 1 + the age of the first sample, or 0: 31 bits | hasFixedStart | the hash of the MergeTag: 32 bits |
+//	| 1 + the age of the first sample, or 0: 30 bits | hasEnded | hasFixedStart | the hash of the MergeTag: 32 bits |
 const (
 	// hasFixedStart is set once a sample of the stream has started before its previous one.
 	hasFixedStart = 1 << 32
-	firstAgeShift = 33
+	// hasEnded is set while a sample with EndingTag follows the last one of the stream.
+	hasEnded      = 1 << 33
+	firstAgeShift = 34
 )
 
 // setFirstSample takes the MergeTag of a sample that precedes all others of o.
 func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart bool) {
 	o.minTime, o.fingerprint = timestamp, o.fingerprint&(1<<firstAgeShift-1)
-	if recordsStart && tag.getAge() < math.MaxInt32 {
+	if recordsStart && tag.getAge()+1 < 1<<(64-firstAgeShift) {
 		o.fingerprint |= uint64(tag.getAge()+1) << firstAgeShift
 	}
 }
@@ -70,19 +75,26 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 	mayMoveItsStart := func(span ownership) bool { return isOwn(span) && span.fingerprint&hasFixedStart == 0 }
 	next, startTime := countOwnershipsThrough(spans, timestamp), timestamp-tag.getAge()
 	switch hasPrevious, hasNext := next > 0, next < len(spans); {
+	case recordsStart && tag == EndingTag:
+		if hasPrevious && timestamp > spans[next-1].maxTime {
+			spans[next-1].fingerprint |= hasEnded
+		}
 	case hasPrevious && isOwn(spans[next-1]):
 		own := &spans[next-1]
 		if recordsStart && timestamp > own.maxTime && startTime < own.maxTime {
 			own.fingerprint |= hasFixedStart
 		}
-		own.maxTime = max(own.maxTime, timestamp)
+		if timestamp > own.maxTime {
+			own.maxTime, own.fingerprint = timestamp, own.fingerprint&^hasEnded
+		}
 	case hasPrevious && timestamp <= spans[next-1].maxTime:
 		return false
 	case hasNext && isOwn(spans[next]):
 		spans[next].setFirstSample(tag, timestamp, recordsStart)
 	case hasNext && spans[next].collidesWith(added) && !spans[next].startsAfter(timestamp):
 		return false
-	case hasPrevious && timestamp < spans[next-1].maxTime+topology.LookbackDelta && (startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)):
+	case hasPrevious && spans[next-1].fingerprint&hasEnded == 0 && timestamp < spans[next-1].maxTime+topology.LookbackDelta &&
+		(startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)):
 		return false // Streams whose start moves with each point must not alternate.
 	default:
 		added.setFirstSample(tag, timestamp, recordsStart)

@@ -86,13 +86,26 @@ func (r *Replica) ExportSenderStates(part StatePart, ids []store.SeriesID) [][]b
 				states[index] = encoder.Bytes
 			}
 		} else if spans, records := r.instruments.getOwnerships(id), r.deltas.ListRecords(id, math.MinInt64); len(spans)+len(records) > 0 {
-			encoder := wire.Encoder{Bytes: []byte{byte(Identities)}}
-			encodeOwnerships(&encoder, spans)
-			delta.EncodeRecords(&encoder, records)
-			states[index] = encoder.Bytes
+			states[index] = encodeIdentities(spans, records)
 		}
 	}
 	return states
+}
+
+func encodeIdentities(spans []ownership, records []delta.Record) []byte {
+	encoder := wire.Encoder{Bytes: []byte{byte(Identities)}}
+	encodeOwnerships(&encoder, spans)
+	delta.EncodeRecords(&encoder, records)
+	return encoder.Bytes
+}
+
+// RemoveDeltaRecords returns a validated state without the records of the samples from minTime to before endTime.
+func RemoveDeltaRecords(encoded []byte, minTime, endTime int64) []byte {
+	state, _ := decodeSenderState(encoded)
+	if state.part != Identities {
+		return encoded
+	}
+	return encodeIdentities(state.ownerships, slices.DeleteFunc(state.records, func(record delta.Record) bool { return record.Timestamp >= minTime && record.Timestamp < endTime }))
 }
 
 func encodeElection(state *pair.SeriesState) []byte {

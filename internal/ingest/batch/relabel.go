@@ -124,14 +124,14 @@ func (b *Batch) hashDiscardedLabels(source, result Span) (hash uint32) {
 		}
 		isKept := hasKept && bytes.Equal(keptName, name) && bytes.Equal(keptValue, value)
 		if !isKept && string(name) != ScopeVersionLabel && string(name) != ScopeSchemaURLLabel {
-			hash += HashDiscardedLabel(wire.BorrowString(name), wire.BorrowString(value))
+			hash += hashDiscardedLabel(wire.BorrowString(name), wire.BorrowString(value))
 		}
 	}
 	return hash
 }
 
-// HashDiscardedLabel returns what one label adds to Row.DiscardedLabels.
-func HashDiscardedLabel(name, value string) uint32 {
+// hashDiscardedLabel returns what one label adds to Row.DiscardedLabels.
+func hashDiscardedLabel(name, value string) uint32 {
 	return uint32(xxh3.HashStringSeed(value, xxh3.HashString(name)))
 }
 

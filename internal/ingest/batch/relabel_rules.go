@@ -34,10 +34,8 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 				if result := RelabelSeries(builder, source, b.tenant, rules); result.IsEmpty() {
 					series.Partition = droppedPartition
 				} else if !labels.Equal(source, result) {
-					// Stored identities of deltas omit the labels that are discarded beside a new replica label. They cover the whole source.
-					if series = b.BindLabels(result); series.Sender == 0 || source.Get(topology.TemporalityLabel) != topology.DeltaTemporality {
-						discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
-					}
+					series = b.BindLabels(result)
+					discardedLabels = b.hashDiscardedByRules(sourceKey, series, source, result)
 				}
 			}
 		}
@@ -47,6 +45,22 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	}
 	b.SeriesMajor = true // Distinct series may have become one.
 	return droppedCount
+}
+
+// ResourceHashLabel covers the attributes of an OTLP resource.
+const ResourceHashLabel = "otel_resource_hash"
+
+// hashDiscardedByRules returns the Row.DiscardedLabels of a series whose labels have changed from source to result.
+func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, result labels.Labels) uint32 {
+	hash, resourceHash := b.hashDiscardedLabels(sourceKey, series.key), source.Get(ResourceHashLabel)
+	switch {
+	case series.Sender == 0:
+	case source.Get(topology.TemporalityLabel) == topology.DeltaTemporality:
+		return 0 // Stored identities omit the labels that are discarded beside a new replica label. They cover the whole source.
+	case resourceHash != "" && resourceHash != result.Get(ResourceHashLabel):
+		hash -= hashDiscardedLabel(ResourceHashLabel, resourceHash) // The resource describes the replica, and can change when that restarts.
+	}
+	return hash
 }
 
 // metaTenantLabel has the name of the tenant while the rules apply, as in Mimir.

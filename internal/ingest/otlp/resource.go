@@ -18,7 +18,7 @@ import (
 // they differ in. Stored series depend on its value.
 const (
 	resourceHashAttribute = "otel.resource.hash"
-	resourceHashLabel     = "otel_resource_hash"
+	resourceHashLabel     = batch.ResourceHashLabel
 )
 
 const (
@@ -59,8 +59,8 @@ type resource struct {
 	labelBytes int
 	// typeHash is hashAmbiguousTypes of the attributes.
 	typeHash uint64
-	// scrapedLabels is that of PointRows.
-	scrapedLabels uint32
+	// isScraped is the result of isScrapeTarget.
+	isScraped bool
 	// targetInfo is empty if the resource has none, and nil before its translation.
 	targetInfo *labels.Labels
 }
@@ -87,9 +87,7 @@ func (r *Request) newResource(attributes pcommon.Map, hashesService bool) *resou
 	if sum != 0 {
 		result.hash = strconv.FormatUint(sum, 16)
 	}
-	if isScrapeTarget(attributes) {
-		result.scrapedLabels = batch.HashDiscardedLabel(resourceHashLabel, result.hash)
-	}
+	result.isScraped = isScrapeTarget(attributes)
 	result.addLabel(model.JobLabel, result.job)
 	result.addLabel(model.InstanceLabel, result.instance)
 	result.addLabel(resourceHashLabel, result.hash)

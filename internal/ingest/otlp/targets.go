@@ -42,7 +42,7 @@ func (p *point) describeEndings(rows *PointRows) {
 	if p.isDelta || rows.IsLegacy {
 		return
 	}
-	if p.familyName == UpName && rows.End-rows.Start == 1 || p.isStale && p.resource.scrapedLabels != 0 {
+	if p.familyName == UpName && rows.End-rows.Start == 1 || p.isStale && p.resource.isScraped {
 		rows.Target = p.resource
 	}
 	switch count := rows.End - rows.Start; {

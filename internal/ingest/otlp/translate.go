@@ -51,8 +51,8 @@ type PointRows struct {
 	Fingerprint uint64
 	// TypeHash differs between the resources and scopes that differ only in the types of their attributes. It is mostly 0.
 	TypeHash uint64
-	// ScrapedLabels is the batch.Row.DiscardedLabels of a scraped target that loses only the hash of its resource, and 0 for any other resource.
-	ScrapedLabels uint32
+	// Scraped is the resource of a point of a scraped target, and nil for any other.
+	Scraped *Resource
 	// StartTime is that of the point in Unix milliseconds, or 0 if it has none.
 	StartTime int64
 	// Target is the resource of the metric up, or of a stale marker of a scraped target, and nil for any other point.
@@ -171,7 +171,9 @@ func (t *translation) addPlainPoint(ctx context.Context, p *point) {
 
 func (p *point) describeRows() PointRows {
 	rows := PointRows{Fingerprint: p.fingerprint, TypeHash: p.resource.typeHash + 3*p.scope.typeHash, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
-	rows.ScrapedLabels = p.resource.scrapedLabels
+	if p.resource.isScraped {
+		rows.Scraped = p.resource
+	}
 	if rows.StartTime = int64(p.start / nanosecondsPerMillisecond); p.isDelta {
 		rows.Delta = p.describeDelta(p.attributeHashes.all)
 	}

@@ -36,7 +36,9 @@ func (s *ExpiredSet) AddRecords(table *Table, minTime, endTime int64) {
 			if record.Timestamp >= endTime+MaxShift {
 				break
 			} else if end := record.GetEnd(); end >= minTime && end < endTime {
-				added = append(added, getExpiredKey(id, end, record.Tag))
+				if added = append(added, getExpiredKey(id, end, record.Tag)); record.HasWideOrigin() {
+					added = append(added, getExpiredKey(id, end, Tag(record.Origin)), getExpiredKey(id, end, Tag(record.Origin+record.Sender)))
+				}
 			}
 		}
 	}
@@ -64,6 +66,11 @@ func (s *ExpiredSet) IsUnsaved(id store.SeriesID, end int64, tag Tag) bool {
 func (s *ExpiredSet) Contains(id store.SeriesID, end int64, tag Tag) bool {
 	_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, end, tag))
 	return isFound
+}
+
+// HasCopy is FindCopy for the expired deltas with a wide origin, each of which has a key for that, and one for that and its sender.
+func (s *ExpiredSet) HasCopy(id store.SeriesID, added Record) bool {
+	return added.HasWideOrigin() && s.Contains(id, added.Timestamp, Tag(added.Origin)) && !s.Contains(id, added.Timestamp, Tag(added.Origin+added.Sender))
 }
 
 // GetSizeBytes returns the memory of the set.
