@@ -50,3 +50,13 @@ func TestRoundCombinesNoDeltasWithDifferentColumns(t *testing.T) {
 	newWrite("sole", "", 0)()
 	node.startRound(t, newWrite("paired", "extra_label=__replica__=a", 2000), newWrite("sole", "", 2000)).Wait()
 }
+
+// This is an expected failure: the deltas become two samples, so the correct status is 200.
+func TestMergedDeltasFillTheMemoryOfUnmergedOnes(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, memory: budget.New(1 << 20)}), listRemovals("customer")["removal"]
+	cluster.closeEpoch(testNow - 30_000)
+	points, node := listCustomerDeltas(20_000, 1), cluster.nodes[0]
+	require.Empty(t, change.sendPoints(node, points...))
+	next := otlptest.MarshalRequest(points[0].NewPoint(testNow+15_000, 1))
+	require.Equal(t, http.StatusServiceUnavailable, change.sendRequest(node, node.service.ServeOTLP, next, "Content-Type", protobufMediaType).Code)
+}

@@ -190,7 +190,12 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		return share.command
 	}
 	if len(share.metadata) > 0 {
-		command := local.EncodeNewMetadata(s.config.View.Map().ClusterVersion, share.metadata)
+		version := s.config.View.Map().ClusterVersion
+		if err := local.CheckMetadataCapacity(version, share.metadata); err != nil && share.samples.Flags&partition.FromArchive == 0 {
+			s.setFailure(share, err)
+			return nil
+		}
+		command := local.EncodeNewMetadata(version, share.metadata)
 		if command == nil {
 			share.reply = shareReply{kind: replyApplied}
 		}
@@ -290,7 +295,7 @@ func (s *Service) getLeaderReplica(share *share) (*partition.Replica, error) {
 		return nil, ErrOverloaded.Errorf("the checkpoints of partition %d are not keeping up with its writes", share.partition)
 	}
 	if err := cmp.Or(local.Err(), s.checkFollowerTerm(share), local.CheckDeletionCapacity(share.command),
-		local.CheckDeltaCapacity(share.command, &share.samples), local.CheckMetadataCapacity(s.config.View.Map().ClusterVersion, share.metadata)); err != nil {
+		local.CheckDeltaCapacity(share.command, &share.samples)); err != nil {
 		return nil, err
 	}
 	return local, s.config.Host.CheckCapacity(replica.PartitionGroup(share.partition))

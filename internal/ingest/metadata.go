@@ -139,7 +139,7 @@ func (r *request) saveMetadata(ctx context.Context) error {
 
 // deliverMetadata takes entries of one tenant.
 func (r *request) deliverMetadata(ctx context.Context, entries []partition.MetricMetadata, timeout time.Duration) error {
-	return r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: entries}}, timeout)
+	return r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: entries, samples: partition.Samples{Flags: r.flags & partition.FromArchive}}}, timeout)
 }
 
 // getMetadataGenerations returns those of the local replica, or else the last that the leader has sent, or nil.

@@ -6,7 +6,8 @@ import (
 	"panedb/internal/partition"
 )
 
-// SaveMetadata saves entries for the tenant of ctx, as a write without samples does.
+// SaveMetadata saves entries for the tenant of ctx, as a write without samples does. They have fitted in the source
+// of a backup, where the order of the tenants decided, so the share of all tenants does not apply.
 func (s *Service) SaveMetadata(ctx context.Context, entries []partition.MetricMetadata) error {
 	request, err := s.startTenantRequest(ctx)
 	if err != nil {
@@ -16,12 +17,6 @@ func (s *Service) SaveMetadata(ctx context.Context, entries []partition.MetricMe
 	for _, entry := range entries {
 		request.batch.AddMetadata(entry.Family, entry.Metadata)
 	}
-	if err := request.saveMetadata(ctx); err != nil {
-		return err
-	}
-	// The samples of a restore matter more, and senders repeat their metadata.
-	if refusal := request.batch.Refusals.Err(); refusal != nil {
-		s.config.Logger.Warn("Restored metric metadata is refused", "tenant", request.batch.GetTenant(), "err", refusal)
-	}
-	return nil
+	request.flags = partition.FromArchive
+	return request.saveMetadata(ctx)
 }

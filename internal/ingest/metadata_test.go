@@ -84,4 +84,12 @@ func TestMetadataOverTheShareOfAllTenantsIsRefused(t *testing.T) {
 		requireReply(t, reply, status, 1, 0)
 		require.Equal(t, status == 400, strings.Contains(reply.Body.String(), "too-much-metadata"))
 	}
+	ctx, restored := tenant.NewContext(t.Context(), tenant.MustParse("restored")), make([]partition.MetricMetadata, 1800)
+	for index := range restored {
+		restored[index].Family, restored[index].Help = fmt.Sprint(index), strings.Repeat("x", 4000)
+	}
+	require.NoError(t, cluster.nodes[0].service.SaveMetadata(ctx, restored))
+	families, err := cluster.nodes[0].service.ReadMetadata(ctx, "")
+	require.NoError(t, err)
+	require.Len(t, families, len(restored), "a restore is exempt")
 }

@@ -12,7 +12,7 @@
 | A new, too late delta of a pair got 200 and was dropped | Any delta with a removed label may be another replica's copy | The expired identities have the origin of each such delta, and its sender | `TestExpiredCopyOfADeltaWithRemovedLabelsIsAResend` |
 | Removing a target that had always failed ended another Collector's healthy one | Only a first failure has stale markers | A resource whose `up` was 0 already ends no other | `TestRemovalOfAFailingTargetEndsNoOtherSource` |
 | After a restart of the Collector, `up` stayed 0 beside 1 | Likewise: that failure has none | A success after two missed scrapes also ends the failure | `TestRecoveryEndsAFailureThatHadNoStaleMarkers` |
-| The limit on metadata stopped a restore | A backup fits where its source did; the order of tenants decides | The restore goes on, and logs the refusal | None |
+| The limit on metadata stopped a restore | A backup fits where its source did; the order of tenants decides | A restore is exempt from that limit | `TestMetadataOverTheShareOfAllTenantsIsRefused` |
 
 **Cost.** In such a restore, a live delta with the millisecond and the value of a restored one counts once, and one with another value is a conflict. A pair's merged delta takes three of the 16,384 expired identities.
 
