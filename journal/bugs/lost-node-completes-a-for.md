@@ -8,3 +8,6 @@
 - **That fix was too wide:** While a node stayed dead and was not removed, the `for` of every host that died waited for the lateness window (A2). A sender that has delivered since the loss does not depend on that node, so only a series whose last sample precedes it is held now. A gap had only the time of its first missing sample, which for a long interval is well after the loss, so from cluster version 7 it has the interval too. See "a host that has delivered since a node became unreachable completes its for after 90 s".
 - **Cost:** The `for` of a host that dies together with a node waits until 90 s after that node has returned or is removed, and at most for the lateness window. The cluster cannot tell that host from a sender of the dead node.
 - **A first fix was incomplete:** The rules that returned to the restarted node paged at once, since that node had seen no fault. It now takes the time before its start for one; see the scenario "nor do they when the rule returns to that node".
+- **Two more cases,** from a model's independent test:
+  - The rules that returned to a node after a pause or a cut paged at once, since only a start counted as the node's own absence. Now 45 s without an epoch do too; see "nor do they when the rule returns to a node that was paused".
+  - `max(load) > 50`, and a comparison with a current threshold, paged, because the wait needed all inputs to be silent. Any series that a fault can have silenced now holds the firing of an alert that was pending before, unless that is [certain](one-lagging-host-pages-a-low-count.md) without it. An alert that the silence itself causes still pages after 90 s. See "the last samples of a sender of a lost node complete no for of an aggregate or a join, unless it holds without them".

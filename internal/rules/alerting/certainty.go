@@ -25,11 +25,13 @@ func (u uncertainStarts) needsCheck(watermark int64) bool {
 	return u.activeAt != 0 && u.checkedWatermark < watermark
 }
 
-// observeUncertainStarts returns the first step at which one of starts is held, or math.MaxInt64.
+// observeUncertainStarts returns the first step at which one of starts is awaited, or math.MaxInt64.
 func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.UncertainStart[*alertstore.Identity]) (firstTime int64) {
 	firstTime, activeAt := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, start := range starts {
-		firstTime, activeAt = min(firstTime, start.From), min(activeAt, start.ActiveAt)
+		if activeAt = min(activeAt, start.ActiveAt); start.IsAwaited {
+			firstTime = min(firstTime, start.From)
+		}
 	}
 	if len(starts) == 0 || !slices.ContainsFunc(state.segments, func(next *segment) bool { return r.conditions.CanHaveCertainRows(next.definition) }) {
 		activeAt = 0

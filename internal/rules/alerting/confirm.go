@@ -143,10 +143,10 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 
 // appendInputWaits appends those of all segments. Silent inputs hold an alert only while the rule still reads any, since it ends anyway.
 func (r *alertRule) appendInputWaits(waits []timeline.Wait, row *alertstore.Identity) []timeline.Wait {
-	first, ignoresSilence := len(waits), r.hasFinalStep
+	first, ignoresSilence, endTime := len(waits), r.hasFinalStep, r.readable.ending.FindFirstTime(row.Source.Value())
 	for _, next := range r.segments {
 		count := len(waits)
-		if waits = next.appendWaits(waits, row); !r.hasFinalStep && next.readThrough > next.After {
+		if waits = next.appendWaits(waits, row, endTime); !r.hasFinalStep && next.readThrough > next.After {
 			ignoresSilence = len(waits) == count
 		}
 	}
@@ -159,10 +159,10 @@ func (r *alertRule) appendInputWaits(waits []timeline.Wait, row *alertstore.Iden
 	return waits[:first+len(slices.DeleteFunc(waits[first:], isSilent))]
 }
 
-// appendWaits appends those of the segment's steps.
-func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity) []timeline.Wait {
+// appendWaits appends those of the segment's steps. endTime is the argument of waiting.Inputs.AppendEndingWaits.
+func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, endTime int64) []timeline.Wait {
 	count := len(waits)
-	waits = s.inputs.AppendWaits(waits, row.Source.Value())
+	waits = s.inputs.AppendEndingWaits(s.inputs.AppendWaits(waits, row.Source.Value()), endTime)
 	for i := count; i < len(waits); i++ {
 		if waits[i].IsWithinTolerance {
 			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())

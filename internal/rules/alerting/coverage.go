@@ -80,9 +80,18 @@ func (s *Service) DescribeCoverage(ctx context.Context, published topology.Publi
 	return warnings, infos, err
 }
 
-// findSelectedRules returns the alert rules whose series a query can read, and the times of the samples that decide its steps.
+// findSelectedRules returns the alert rules whose series a query can read, itself or through recorded names, and the times of the samples that decide its steps.
 func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*ruleset.Rule, read ruleset.TimeRange) {
-	inputs := slices.DeleteFunc(alertseries.ListSelectors(text), func(input compiler.Input) bool { return !ruleset.CanSelectAlerts(input.Matchers) })
+	set, isRecorded := s.GetRuleSet(), map[*ruleset.Rule]bool{}
+	inputs := slices.DeleteFunc(alertseries.ListSelectors(text, set.AlertRecordingNames...), func(input compiler.Input) bool {
+		readsAlerts := ruleset.CanSelectAlerts(input.Matchers)
+		for _, recorder := range set.FindRecordingRules(input.Matchers) {
+			for _, prerequisite := range recorder.Prerequisites {
+				isRecorded[prerequisite.Rule], readsAlerts = true, true
+			}
+		}
+		return !readsAlerts
+	})
 	if steps.Count == 0 || len(inputs) == 0 {
 		return nil, read
 	}
@@ -94,8 +103,11 @@ func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*r
 		}
 		read = ruleset.TimeRange{After: min(read.After, first-input.WindowAge-1), Through: max(read.Through, last-input.MinAge)}
 	}
-	for _, rule := range s.GetRuleSet().AllRules {
-		if slices.ContainsFunc(inputs, func(input compiler.Input) bool { return rule.CanHaveAlerts(input.Matchers) }) {
+	for _, rule := range set.AllRules {
+		isSelected := func(input compiler.Input) bool {
+			return ruleset.CanSelectAlerts(input.Matchers) && rule.CanHaveAlerts(input.Matchers)
+		}
+		if isRecorded[rule] || slices.ContainsFunc(inputs, isSelected) {
 			rules = append(rules, rule)
 		}
 	}

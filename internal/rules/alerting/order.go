@@ -120,7 +120,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 		return !current.isAdvancedBy(*asked)
 	})
 	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
-		hasReleasedAlerts := state.mayWaitForHeldAlerts() && (state.readable.times == nil || state.readable.held.IsAdvancedBy(asked.held))
+		hasReleasedAlerts := state.mayWaitForHeldAlerts() && (state.readable.times == nil || state.readable.held.IsAdvancedBy(asked.held) || state.readable.ending.IsAdvancedBy(asked.ending))
 		return verified[state] == nil && !hasReleasedAlerts && !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
 			limit, _ := asked.getTimes(times).GetLimit(definition)
 			return limit

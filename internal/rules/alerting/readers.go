@@ -61,8 +61,9 @@ type writtenStepsReply struct {
 	// Epochs holds, by rule ID, the epoch whose samples those steps reflect.
 	Epochs map[string]uint64 `json:",omitempty"`
 	// Held, if HasHeld, is the active alerts that lack the samples of some of those steps, for any kind of wait.
-	Held    waiting.AwaitedSet `json:",omitempty"`
-	HasHeld bool               `json:",omitempty"`
+	// Ending is those of them whose present rows give an end, from that step on.
+	Held, Ending waiting.AwaitedSet `json:",omitempty"`
+	HasHeld      bool               `json:",omitempty"`
 }
 
 // confirmedSteps is what a writtenStepsReply follows from, once the rule's outputs before outputSequence are written.
@@ -70,7 +71,8 @@ type confirmedSteps struct {
 	outputSequence uint64
 	through        int64
 	epoch          uint64
-	changing, held []timeline.ChangingAlert[*alertstore.Identity]
+	changing       []timeline.ChangingAlert[*alertstore.Identity]
+	held           []timeline.HeldAlert[*alertstore.Identity]
 	uncertain      []timeline.UncertainStart[*alertstore.Identity]
 	inputs         []waiting.Inputs
 	awaited        waiting.AwaitedSet
@@ -82,6 +84,8 @@ type readableSteps struct {
 	awaited waiting.AwaitedSet
 	// held has all alerts of a rule whose node has not listed them.
 	held waiting.AwaitedSet
+	// ending then has those of the previous replies too.
+	ending waiting.AwaitedSet
 }
 
 // mayReadHeldAlert is false if a silent series of ALERTS that a row reads can only be a sender's.
@@ -157,7 +161,9 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 		reply.Awaited.AddMappedSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
 	}
 	for _, start := range written.uncertain {
-		addAlert(&reply.Awaited, start.Labels.Source.Value(), start.From)
+		if start.IsAwaited {
+			addAlert(&reply.Awaited, start.Labels.Source.Value(), start.From)
+		}
 	}
 	for _, output := range postponed {
 		for _, point := range output.Points {
@@ -168,7 +174,10 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 		addAlert(&reply.Awaited, written.changing[i].Labels.Source.Value(), written.changing[i].From)
 	}
 	for i := 0; reply.HasHeld && i < len(written.held); i++ {
-		addAlert(&reply.Held, written.held[i].Labels.Source.Value(), written.held[i].From)
+		held := &written.held[i]
+		if addAlert(&reply.Held, held.Labels.Source.Value(), held.From); held.EndTime != timeline.NotEnded {
+			addAlert(&reply.Ending, held.Labels.Source.Value(), held.EndTime)
+		}
 	}
 	if reply.HasHeld && isHeldUnknown && rule.Until == 0 {
 		reply.Held.AddAllAlerts(ruleset.MinTime)
@@ -201,6 +210,7 @@ func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, mar
 				readable.times[id] = &ruleeval.SavedState{CompleteThrough: through}
 			}
 		}
+		readable.ending.AddSet(reply.Ending, request.Keys)
 		if readable.held.AddSet(reply.Held, request.Keys); !request.Keys.IsEmpty() {
 			readable.awaited.AddSet(reply.Awaited, request.Keys)
 		}
@@ -208,6 +218,9 @@ func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, mar
 	// A removed rule holds no alert for silent inputs.
 	if slices.ContainsFunc(prerequisites, func(input ruleset.Prerequisite) bool { return input.Rule.Until == 0 && !hasHeld[input.Rule.RuleID] }) {
 		readable.held.AddAllAlerts(ruleset.MinTime)
+	}
+	if readable.held.GetFirstTime() == ruleset.MinTime {
+		readable.ending.AddSet(reader.readable.ending, request.Keys)
 	}
 	return readable
 }

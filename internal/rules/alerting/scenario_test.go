@@ -114,6 +114,17 @@ func (s *scenario) runCommand(command, argument, location string) {
 		if err = s.node.DeleteSeries(s.T.Context(), matcherSets, 0, startTime+s.parseNumber(first)*pane, false); err != nil {
 			require.ErrorContains(s.T, err, "the deletion is committed;", location)
 		}
+	case "elsewhere":
+		paused := s.node
+		s.node = startNode(s.Fixture)
+		s.runCommand("unreachable", "", location)
+		s.runCommand("run", first, location)
+		s.runCommand("killed", "", location)
+		s.node.StopNode()
+		s.node = paused
+		for _, state := range *paused.alertRules.Load() {
+			state.isRetired.Store(true) // The fence does so.
+		}
 	case "restart":
 		s.restartNode()
 	case "restoring":

@@ -2,6 +2,7 @@ package alertseries
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -15,9 +16,9 @@ import (
 	"panedb/internal/topology"
 )
 
-// ListSelectors returns the selectors of a query, or none if it cannot select the series of alerts. Such a query is not parsed again.
-func ListSelectors(text string) []compiler.Input {
-	if !strings.Contains(text, "ALERT") && !hasUnnamedSelector(text) {
+// ListSelectors returns the selectors of a query, or none if it cannot select the series of alerts, or of otherNames. Such a query is not parsed again.
+func ListSelectors(text string, otherNames ...string) []compiler.Input {
+	if !strings.Contains(text, "ALERT") && !slices.ContainsFunc(otherNames, func(name string) bool { return strings.Contains(text, name) }) && !hasUnnamedSelector(text) {
 		return nil
 	}
 	tree, err := compiler.Parser().ParseExpr(text)

@@ -49,7 +49,7 @@ type certaintyPlan struct {
 // newCertaintyPlan returns nil if an overdue series can disprove every row of the rule, as for an average or a ratio of rates.
 func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCondition) *certaintyPlan {
 	tree, err := compiler.Parser().ParseExpr(rule.Text)
-	if err != nil || rule.IsSequential || rule.DependsOnRange {
+	if err != nil || rule.IsSequential || rule.DependsOnRange || prepared.keys.Contains(topology.DefaultPartitionLabel) {
 		return nil
 	}
 	expanded := rewrite.Expand(tree, rule.StepInterval, func(matchers []*labels.Matcher) []*rewrite.Rule {
@@ -100,10 +100,11 @@ func (r *Reader) ReadCertainRows(ctx context.Context, published topology.Publish
 	if err := r.readGroups(ctx, published, reads, math.MaxInt64); err != nil {
 		return nil, err
 	}
-	instances := map[string]bool{}
+	instances, readsSameStep := map[string]bool{}, slices.ContainsFunc(rule.Prerequisites, func(input ruleset.Prerequisite) bool { return input.IsEarlier })
 	for _, read := range reads {
 		isAwaited := func(gap Gap) bool {
 			isRead := gap.End == 0 || gap.End+read.WindowAge+read.reach.Delay+read.reach.PointAge > steps.Start
+			isRead = isRead && (!read.isAlerts || readsSameStep || gap.Due < steps.End()) // A later rule has yet to write that step.
 			return isRead && !timedOut[GapKey{read.text, read.MinAge, gap.Due, gap.End}]
 		}
 		for _, group := range read.groups {

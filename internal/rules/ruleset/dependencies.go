@@ -66,6 +66,9 @@ func (s *Set) resolveDependencies() {
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
 		if reader.IsRecording {
+			if len(reader.Prerequisites) > 0 {
+				s.AlertRecordingNames = append(s.AlertRecordingNames, reader.Name)
+			}
 			kind := reader.Tree.Type()
 			// The value at a fixed time can change after the points that hold it are stored.
 			hasFixedTime := reader.DependsOnRange || strings.Contains(reader.Query, " @ ")

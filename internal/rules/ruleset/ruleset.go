@@ -103,6 +103,8 @@ type Set struct {
 	// Recordings holds the current and the ended recording rules, by name. RecordedNames is its sorted keys.
 	Recordings    map[string]*Recording
 	RecordedNames []string
+	// AlertRecordingNames holds those whose rules read the series of alert rules.
+	AlertRecordingNames []string
 	// shardCosts holds the estimated cost of each shard key.
 	shardCosts          map[string]int
 	assignmentSeed      uint64

@@ -44,7 +44,7 @@ func (c *confirmation[L]) findNextFiring(status Status, time int64) (next nextFi
 			next.isFound, next.activeAt = status.State == Firing, status.ActiveAt
 		}
 		if step.confirmedOutcome != outcomeFailed {
-			certain = certain.applyStep(step.Step, c.alert.findRun(step.Time) != nil && c.isRowCertain(step.Time), step.confirmedOutcome == outcomeOverLimit)
+			certain = certain.applyStep(step.Step, c.alert.findRun(step.Time) != nil && c.isRowCertain(step.Time, status.ActiveAt), step.confirmedOutcome == outcomeOverLimit)
 		} else if next.isFound && certain.State != Firing { // A failed step keeps an earlier confirmation.
 			certain = c.applyStep(certain, step)
 		}
@@ -55,9 +55,9 @@ func (c *confirmation[L]) findNextFiring(status Status, time int64) (next nextFi
 	return next
 }
 
-func (c *confirmation[L]) isRowCertain(time int64) bool {
+func (c *confirmation[L]) isRowCertain(time, activeAt int64) bool {
 	return time <= c.settledTime || !slices.ContainsFunc(c.waits, func(wait Wait) bool {
-		return wait.Kind == WaitIfFiring && wait.HasStep(time) && !slices.Contains(wait.CertainTimes, time)
+		return wait.Kind == WaitIfFiring && wait.HasStep(time) && (wait.ActiveBefore == 0 || activeAt < wait.ActiveBefore) && !slices.Contains(wait.CertainTimes, time)
 	})
 }
 
@@ -67,7 +67,10 @@ func (c *confirmation[L]) recordUncertainStart(previous Status, time int64) {
 		return
 	}
 	if next := c.findNextFiring(previous, time); next.isFound {
-		c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, next.activeAt})
+		isAwaited := slices.ContainsFunc(c.waits, func(wait Wait) bool {
+			return wait.IsWithinTolerance && !wait.IsSilent && wait.From <= time && wait.Through >= min(time, next.activeAt)
+		})
+		c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, next.activeAt, isAwaited})
 	}
 }
 
@@ -75,6 +78,8 @@ func (c *confirmation[L]) recordUncertainStart(previous Status, time int64) {
 type UncertainStart[L any] struct {
 	ChangingAlert[L]
 	ActiveAt int64
+	// IsAwaited is false if only silent series hold it.
+	IsAwaited bool
 }
 
 // isMovedStart reports that a start after the phases recomputed belongs to the firing written, because none of those overlaps that.

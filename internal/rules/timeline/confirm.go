@@ -23,6 +23,13 @@ type Point[L any] struct {
 	Transition
 }
 
+// HeldAlert is an active alert whose steps are held.
+type HeldAlert[L any] struct {
+	ChangingAlert[L]
+	// EndTime is the step at which the present rows end its firing, or NotEnded.
+	EndTime int64
+}
+
 // Effects is the result of Confirm.
 type Effects[L any] struct {
 	// Changes must be sent in order.
@@ -36,7 +43,7 @@ type Effects[L any] struct {
 	HeldStepTime int64
 	HeldCount    int
 	// HeldActive holds those of them that are active, whose series of ALERTS therefore lack samples.
-	HeldActive []ChangingAlert[L]
+	HeldActive []HeldAlert[L]
 	// UncertainStarts can have an alert twice.
 	UncertainStarts []UncertainStart[L]
 	// HasHeldChange reports that the present rows of such an alert give a start or an end.
@@ -166,13 +173,18 @@ func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
 	if c.alert.HasEnded() {
 		return
 	}
-	if c.countHold(unconfirmed[0].Time); c.alert.GetStatus().State != Inactive {
-		c.effects.HeldActive = append(c.effects.HeldActive, ChangingAlert[L]{c.alert.Labels, unconfirmed[0].Time})
+	c.countHold(unconfirmed[0].Time)
+	confirmed, changeTime := c.alert.GetStatus(), int64(NotEnded)
+	for i, status := 0, confirmed; i < len(unconfirmed) && changeTime == NotEnded; i++ {
+		if status = c.applyStep(status, &unconfirmed[i]); (status.State == Firing) != (confirmed.State == Firing) {
+			changeTime, c.effects.HasHeldChange = unconfirmed[i].Time, true
+		}
 	}
-	for i, status := 0, c.alert.GetStatus(); i < len(unconfirmed) && !c.effects.HasHeldChange; i++ {
-		wasFiring := status.State == Firing
-		status = c.applyStep(status, &unconfirmed[i])
-		c.effects.HasHeldChange = wasFiring != (status.State == Firing)
+	if confirmed.State == Pending {
+		changeTime = NotEnded
+	}
+	if confirmed.State != Inactive {
+		c.effects.HeldActive = append(c.effects.HeldActive, HeldAlert[L]{ChangingAlert[L]{c.alert.Labels, unconfirmed[0].Time}, changeTime})
 	}
 }
 

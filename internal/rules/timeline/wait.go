@@ -14,13 +14,14 @@ const (
 	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs, and for those within the tolerance.
 	WaitIfEnding
 	// WaitIfRepeating holds a firing alert that was active before Wait.From. It is for inputs that are all silent, whose last
-	// samples must not be written as further steps of the firing. They complete a for, unless Wait.HoldsPending is set.
+	// samples must not be written as further steps of the firing. They complete a for.
 	WaitIfRepeating
 	// WaitIfStarting holds an alert that is not firing and has its row. It is for inputs whose absence can give that row.
 	WaitIfStarting
 	// WaitIfAlertIsHeld is WaitIfStarting for silent series of ALERTS. It is for those of an alert that its rule holds.
 	WaitIfAlertIsHeld
-	// WaitIfFiring holds the start of a firing that needs the row of such a step. It is for awaited inputs within the tolerance.
+	// WaitIfFiring holds the start of a firing that needs the row of such a step. It is for awaited inputs
+	// within the tolerance, and for silent ones whose last samples are known, or likely, to be outdated.
 	WaitIfFiring
 	// WaitIfFailed holds a pending alert at a failed step, which would count toward its for. It is for all
 	// awaited inputs of the rule, since the late stale marker of any series can end a duplicate match.
@@ -31,12 +32,14 @@ const (
 type Wait struct {
 	From, Through int64
 	Kind          WaitKind
-	// IsWithinTolerance reports that the inputs are few of their group. They then hold no firing that CertainTimes give.
+	// IsWithinTolerance reports that the inputs hold no firing that CertainTimes give. It is set for every WaitIfFiring.
 	IsWithinTolerance bool
 	// CertainTimes holds, if IsWithinTolerance, the steps at which the alert has its row whatever samples the inputs get.
 	CertainTimes []int64
-	// HoldsPending reports, for WaitIfRepeating, that a fault of the cluster can be what keeps the inputs silent.
-	HoldsPending bool
+	// ActiveBefore, unless it is 0, restricts a WaitIfFiring to the alerts that became active before it.
+	ActiveBefore int64
+	// IsSilent reports a WaitIfFiring that can last for the lateness window. The readers of the rule do not wait with it.
+	IsSilent bool
 }
 
 // HasStep reports whether w includes the step at a time.
@@ -64,7 +67,7 @@ func (c *confirmation[L]) isHeldBy(wait Wait, previous Status, time int64) bool 
 	case WaitIfStarting, WaitIfAlertIsHeld:
 		return previous.State != Firing && row != nil
 	case WaitIfRepeating:
-		return (previous.State == Firing || previous.State == Pending && wait.HoldsPending) && previous.ActiveAt < wait.From
+		return previous.State == Firing && previous.ActiveAt < wait.From
 	}
 	return wait.Kind == WaitAlways
 }

@@ -16,6 +16,8 @@ const (
 	maxRefusalInterval = 10_000
 	// maxFailoverDuration exceeds the outage that the loss of one node is published as.
 	maxFailoverDuration = 2 * topology.PaneWidth
+	// maxEpochDistance is the longest time without an epoch that the published faults still cover.
+	maxEpochDistance = maxFailoverDuration + topology.PaneWidth
 )
 
 // span is the times from start to end.
@@ -76,11 +78,17 @@ type Faults struct {
 	watermark, faultEnd, refusedAt int64
 	// startedAt is the time of the first epoch. The node itself was unreachable before it.
 	startedAt int64
+	// observedAt is the time of the last epoch.
+	observedAt int64
 }
 
 // ObserveEpoch takes each newest epoch, at the time now.
 func (f *Faults) ObserveEpoch(published topology.Published, cluster *topology.Map, now int64) {
-	f.startedAt = cmp.Or(f.startedAt, now)
+	if f.observedAt != 0 && now-f.observedAt > maxEpochDistance { // The node itself has been paused or cut off.
+		absence := span{f.watermark - faultMargin, now}
+		f.nodeLosses = append(slices.Clip(f.nodeLosses), nodeLoss{span: absence, detectedAt: now, hasEnded: true})
+	}
+	f.startedAt, f.observedAt = cmp.Or(f.startedAt, now), now
 	fault := published.Fault
 	if cluster.ClusterVersion < topology.ClusterVersion6 { // Any fault can be a refusal.
 		fault.RefusedAt = fault.End

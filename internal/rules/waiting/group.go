@@ -17,6 +17,8 @@ type gap struct {
 	progressAt int64
 	// faultEnd is the end of the fault that has delayed them, or 0.
 	faultEnd int64
+	// isSilencedByFault reports silent series that have stopped during a fault that ended less than Timeout ago, or goes on.
+	isSilencedByFault bool
 }
 
 // countScheduled omits the ended series, so it changes only with a new sample of the group.
@@ -32,8 +34,11 @@ type group struct {
 	waits       []timeline.Wait
 	// allSilentSince is the last Due, if every series is silent. Otherwise it is 0.
 	allSilentSince int64
-	// isSilencedByFault reports that a silent series has stopped during a fault that ended less than Timeout ago, or goes on.
-	isSilencedByFault bool
+}
+
+// newSilentWait keeps the last samples of silent series from starting a firing.
+func newSilentWait(from, through, activeBefore int64) timeline.Wait {
+	return timeline.Wait{From: from, Through: through, Kind: timeline.WaitIfFiring, IsWithinTolerance: true, IsSilent: true, ActiveBefore: activeBefore}
 }
 
 // holdsInactiveAlert reports a wait that the markers of the rule reflect, since its alert can start once the samples arrive.
@@ -92,9 +97,12 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 		}
 	}
 	silentCount := 0
-	for _, next := range tracked.gaps {
+	for i, next := range tracked.gaps {
 		if isSilent(next) {
-			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Faults.canSilence(next.Due-u.input.MinAge, next.Interval, u.Now)
+			if !u.input.IsAlerts && u.Faults.canSilence(next.Due-u.input.MinAge, next.Interval, u.Now) {
+				tracked.gaps[i].isSilencedByFault = true
+				tracked.waits = append(tracked.waits, newSilentWait(next.Due, math.MaxInt64, next.Due))
+			}
 			if silentCount += next.Count; silentCount >= tracked.seriesCount {
 				tracked.allSilentSince = next.Due
 			}

@@ -48,7 +48,9 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		} else if wait.Through != math.MaxInt64 {
 			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
-		wait.From += i.Delay
+		if wait.From += i.Delay; wait.ActiveBefore != 0 {
+			wait.ActiveBefore += i.Delay
+		}
 		waits = append(waits, wait)
 	}
 	if i.CanStartByAbsence {
@@ -93,12 +95,11 @@ func (in Inputs) awaitsUnknownSeries(input *trackedInput) bool {
 
 // AppendWaits appends the waits of the alert of a row.
 func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
-	allSilentSince, hasCurrentInput, isSilencedByFault := int64(0), false, false
+	allSilentSince, hasCurrentInput := int64(0), false
 	for i := range in.inputs {
 		input := &in.inputs[i]
 		found := input.findGroup(row)
 		waits, allSilentSince = input.appendWaits(waits, found), max(allSilentSince, input.getSilentSince(found))
-		isSilencedByFault = isSilencedByFault || found.isSilencedByFault
 		// A recorded name seldom has series of its own, and its rule's inputs are listed too.
 		hasCurrentInput = hasCurrentInput || found.allSilentSince == 0 && (found != emptyGroup || !input.IsRecorded)
 		if in.awaitsUnknownSeries(input) {
@@ -106,7 +107,17 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 		}
 	}
 	if allSilentSince != 0 && !hasCurrentInput {
-		waits = append(waits, timeline.Wait{From: allSilentSince, Through: math.MaxInt64, Kind: timeline.WaitIfRepeating, HoldsPending: isSilencedByFault})
+		waits = append(waits, timeline.Wait{From: allSilentSince, Through: math.MaxInt64, Kind: timeline.WaitIfRepeating})
+	}
+	return waits
+}
+
+// AppendEndingWaits appends the waits of a row that reads an alert whose end, at endTime, is held. The lookback repeats that alert's last sample.
+func (in Inputs) AppendEndingWaits(waits []timeline.Wait, endTime int64) []timeline.Wait {
+	for _, input := range in.inputs {
+		if input.IsAlerts && input.MaxAge > input.WindowAge && endTime != math.MaxInt64 {
+			waits = append(waits, newSilentWait(endTime+input.MinAge, endTime+input.MaxAge, 0))
+		}
 	}
 	return waits
 }
@@ -137,10 +148,12 @@ func (in Inputs) DescribeWait(row labels.Labels, stepTime int64) string {
 func (in Inputs) ListTimedOutGaps() map[condition.GapKey]bool {
 	isTimedOut := map[condition.GapKey]bool{}
 	for _, input := range in.inputs {
-		for times, timer := range input.listTimers() {
-			key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: times.Due, End: times.End}
-			previous, found := isTimedOut[key]
-			isTimedOut[key] = timer.progressAt == timedOut && (previous || !found)
+		for _, tracked := range input.groups {
+			for _, next := range tracked.gaps {
+				key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: next.Due, End: next.End}
+				previous, found := isTimedOut[key]
+				isTimedOut[key] = next.progressAt == timedOut && !next.isSilencedByFault && !input.IsAlerts && (previous || !found)
+			}
 		}
 	}
 	return isTimedOut
