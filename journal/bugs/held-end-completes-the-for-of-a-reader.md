@@ -5,6 +5,5 @@
 - **Cause:** A held end writes no stale marker, so the lookback repeated the alert's last sample. Readers waited only for the alerts that can start.
 - **Fix:** The rule's node also tells a reader at which step the present rows end a held alert. The steps whose lookback can read that sample start no firing, unless it is [certain](one-lagging-host-pages-a-low-count.md) without the alerts of that instance. A held alert that goes on holds nothing, so the escalation of a dead host still pages.
 - **Rejected:** Holding every pending reader of a held alert: each dead host would delay `count(ALERTS) > 3` by 10 minutes.
-- **Wrong guess:** That a gap at the newest step is always one that a later rule has yet to write. A `for` that ended at the very step of the end then counted as certain.
 - **Tests:** "the last sample of an alert whose end is held completes no for of a reader" and the scenario after it, in `internal/rules/alerting/testdata/readers.txt`.
 - **Cost:** Such a start is as late as that end. One more optional field in the reply, from cluster version 7.
