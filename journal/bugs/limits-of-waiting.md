@@ -28,4 +28,4 @@ The scenarios are "last samples start an alert, and complete a for after 90 s of
 **The tolerance of 2%** is no such limit. A fleet of 60,000 hosts always has overdue series, so without it every aggregate would page as late as its slowest host, by up to 10 minutes.
 `query_offset` covers a known lag. It used to apply to ends too, where it broke A2 outright: `max(load) > 1` over 100 hosts resolved when the one loaded host lagged. An end now waits for every
 overdue series. In a large aggregate that makes it up to 90 s late for a missing scrape, and a lateness window for a dead host. The scenario is "one lagging series of a large group resolves no alert".
-A start [now waits too](one-lagging-host-pages-a-low-count.md), unless the overdue series cannot disprove it. That also ends the wait of the table's fifth row for such a start.
+The start of a low sum, or of a condition with bounds, [now waits too](one-lagging-host-pages-a-low-count.md), unless the overdue series cannot disprove it. That also ends the wait of the table's fifth row for such a start.

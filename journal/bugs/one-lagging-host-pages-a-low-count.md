@@ -4,7 +4,7 @@
 - **How it showed:** With no fault, `count(x) < 50` paged when one of 50 hosts paused for 45 s. So did an error ratio that lost its busiest host, and an average whose `for` completed on that host's last sample. A scenario asserted the page of the ratio.
 - **Cause:** Up to 2% of a group's series [held no start](limits-of-waiting.md#two-choices), so that the slowest host of a large fleet would not delay every aggregate.
 - **First fix:** A `sum` or `count` under an upper bound waited for every series, unless the number of overdue series could not lift a count to its bound. That left all other expressions, counted a dead zone as overdue, and was lost in a failover. It is deleted.
-- **Fix:** Every start waits for every overdue series in the steps of its `for`, until the usual timeout. Pending steps are still confirmed at once. The start is released early if those series cannot disprove it: the rule is rewritten so that each instance with a gap has its least favorable samples, and a row of that query is certain. The firing starts once its certain steps alone complete the `for`. Readers of `ALERTS` wait for a held start, and the timers survive a failover.
+- **Fix:** The start of a low total, or of a condition with bounds, waits for every overdue series in the steps of its `for`, until the usual timeout. Pending steps are still confirmed at once. The start is released early if those series cannot disprove it: the rule is rewritten so that each instance with a gap has its least favorable samples, and a row of that query is certain. The firing starts once its certain steps alone complete the `for`. Readers of `ALERTS` wait for a held start, and the timers survive a failover.
 
 | Expression | An instance with a gap counts as |
 |---|---|
@@ -12,8 +12,8 @@
 | `count(x) < n` | Present |
 | `sum` or `avg` of `up` or of a `bool` comparison | 0 or 1 |
 | `quantile` | Infinite |
-| Arithmetic, `and` and `or` of those, and recorded names | The bound of each operand |
-| `avg` or `sum` of a gauge, a ratio of rates, `histogram_quantile` | Unbounded, so the start waits |
+| Arithmetic, monotonic functions, subqueries, `and`, `or` and `unless` of those, and recorded names | The bound of each operand |
+| `avg` or `sum` of a gauge, a ratio of rates, `histogram_quantile` | Unbounded. Only a low sum waits |
 
 | Option | Why not |
 |---|---|
@@ -27,5 +27,20 @@
   - A start within a notified firing was exempt. But late samples can split that firing, and the second part paged.
   - During a fault, a certain firing was confirmed only through its first step. A correction of that step ended it, and it started again.
 - **Tests:** `internal/rules/alerting/testdata/fleets.txt`; `TestOneSlowHostOfALargeGroupAddsAndHidesNoFiring`; `TestNoSampleOfTheIncompleteInstancesRemovesACertainRow`, against Prometheus's engine.
-- **Cost:** An aggregate of the last row pages as late as its slowest input: up to 90 s after a lost scrape, and by the lag of a host that is behind. A large fleet always has both, so its fleet-wide error ratio no longer pages within seconds. A matcher that leaves out the senders which are known to lag avoids the second. A held start of the other rows costs one more query, of at most 5 s, in each batch without a new step. Neither was measured at full size.
+- **Cost:** A start within the reach of the overdue series is as late as the slowest of them. Finding that out takes up to four more queries, of at most 5 s together, in each batch without a new step. If they fail, only a low total waits. It was not measured at full size.
 - **What remains:** A reader with `unless ALERTS` does not wait for up to 2% of the inputs of an inactive aggregate, so it can page before their samples reveal that firing. Waiting would delay each of its pages by the slowest host, also where that cannot start the aggregate, and telling the two apart takes the second query at every step. `known.txt` has the expected failure.
+
+## The wait without bounds was undone
+
+The fix first made the last row of the table wait too, since any series can disprove it and A2 demands that. A model's independent test found it worse than the bug:
+
+| Trigger | Effect | Now |
+|---|---|---|
+| One host of 101 lags by 200 s | Every average and ratio paged that late, and so did each form that the rewrite lacked: `max(x) * 100`, `round`, `scalar`, `unless`, subqueries | The rewrite has those forms. A condition without bounds does not wait |
+| One dead host of 200 | It held an average for 81 s, while the alerts that it inhibits went at once. Alertmanager paged 100 hosts | The same |
+| One of 1,000 hosts a minute returns after a pause, without a backlog | Each return closed a gap, which restarted its 90 s. No page came in 345 s | For a start, a hole continues the timeout of the gap that it has closed |
+| The hosts have another label than `instance` | One slow host excluded all | With a single incomplete instance, the other labels of its series are tried |
+| The loaded host loses a scrape a minute, or is late itself | A later gap excluded it at all steps | The steps through the held one are evaluated apart |
+
+So an average, a high sum of gauges, a ratio of rates and `histogram_quantile` can still start falsely while up to 2% of their series lag. `known.txt` has the expected failure.
+No rule can fix that and page in time: the history in which the slow host's backlog disproves the start equals the one in which it does not, until that backlog arrives.

@@ -70,6 +70,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 			}
 		}
 		read.readThrough, read.epoch, read.certainRows = through, a.published.Epoch, read.certain
+		read.hasBounds = read.certainErr == nil && a.conditions.CanHaveCertainRows(read.definition)
 		moment := a.moment
 		moment.RestoredAt = a.state.minEpoch.Watermark
 		read.inputs = a.tracker.Update(read.overdue.Inputs, moment, a.state.progress)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/condition"
 	"panedb/internal/rules/timeline"
 	"panedb/internal/syncutil"
 )
@@ -17,6 +18,8 @@ import (
 type uncertainStarts struct {
 	// activeAt is their least ActiveAt. It is 0 if there are none, or if the rule cannot have certain rows.
 	activeAt int64
+	// heldTime is the first step at which one of them is held.
+	heldTime int64
 	// checkedWatermark is that of the last epoch at which the certain rows were read.
 	checkedWatermark int64
 }
@@ -28,7 +31,9 @@ func (u uncertainStarts) needsCheck(watermark int64) bool {
 // observeUncertainStarts returns the first step at which one of starts is awaited, or math.MaxInt64.
 func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.UncertainStart[*alertstore.Identity]) (firstTime int64) {
 	firstTime, activeAt := int64(math.MaxInt64), int64(math.MaxInt64)
+	state.uncertain.heldTime = math.MaxInt64
 	for _, start := range starts {
+		state.uncertain.heldTime = min(state.uncertain.heldTime, start.From)
 		if activeAt = min(activeAt, start.ActiveAt); start.IsAwaited {
 			firstTime = min(firstTime, start.From)
 		}
@@ -40,21 +45,21 @@ func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.Un
 	return firstTime
 }
 
-// readCertainRows sets those of the segments of reads without a new step. After an error, the starts keep waiting.
+// readCertainRows sets those of the segments of reads without a new step.
 func (r *groupRun) readCertainRows(ctx context.Context, reads []*ruleRead) {
 	ctx, cancel := context.WithTimeout(ctx, slowStepDuration)
 	defer cancel()
-	reads = slices.DeleteFunc(slices.Clone(reads), func(read *ruleRead) bool { return read.certainFrom == 0 })
+	reads = slices.DeleteFunc(slices.Clone(reads), func(read *ruleRead) bool { return read.uncertain.activeAt == 0 })
 	syncutil.RunParallel(len(reads), maxParallelRules, func(index int) {
 		for i := range reads[index].segments {
 			next := &reads[index].segments[i]
 			steps := next.request.Steps
-			if steps = steps.Slice(steps.CountThrough(reads[index].certainFrom-1), steps.Count); steps.Count == 0 {
+			if steps = steps.Slice(steps.CountThrough(reads[index].uncertain.activeAt-1), steps.Count); steps.Count == 0 {
 				continue
 			}
-			var err error
-			if next.certain, err = r.conditions.ReadCertainRows(ctx, r.published, next.request.Rule, steps, next.inputs.ListTimedOutGaps()); err != nil {
-				r.Config.Logger.Debug("A start keeps waiting, because its certain rows could not be read", "rule", next.request.Rule.Name, "err", err)
+			request := condition.CertaintyRequest{Rule: next.request.Rule, Steps: steps, HeldTime: reads[index].uncertain.heldTime, TimedOut: next.inputs.ListTimedOutGaps()}
+			if next.certain, next.certainErr = r.conditions.ReadCertainRows(ctx, r.published, request); next.certainErr != nil {
+				r.Config.Logger.Debug("The certain rows of a rule could not be read", "rule", request.Rule.Name, "err", next.certainErr)
 			}
 		}
 	})

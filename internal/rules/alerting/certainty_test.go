@@ -13,7 +13,7 @@ import (
 )
 
 const aggregateRules = `{alert: Max, expr: max(load) > 8, for: 30s}, {alert: Count, expr: count(load > 4) > 20, for: 15s},
-	{alert: Few, expr: 'count(last_over_time(load[15s]) > 4) < 12'}, {alert: Mean, expr: avg(load) > 4, for: 30s, keep_firing_for: 30s},
+	{alert: Few, expr: 'count(last_over_time(load[15s]) > 4) < 12'}, {alert: Min, expr: min(load) < 1, for: 30s, keep_firing_for: 30s},
 	{alert: Share, expr: count(load > 4) / count(load) > 0.4}, {alert: Median, expr: 'quantile(0.5, load) > 4', for: 15s},
 	{alert: Sum, expr: 'sum(sum_over_time(load[45s])) < 500'}, {record: fleet:load, expr: max(load)}, {alert: Recorded, expr: fleet:load > 8}`
 

@@ -171,7 +171,8 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, e
 			waits[i].From = max(waits[i].From, s.After+1)
 		}
 	}
-	return waits
+	// Without bounds, the start would be as late as the slowest host of the fleet, however far the value is from the threshold.
+	return waits[:count+len(slices.DeleteFunc(waits[count:], func(wait timeline.Wait) bool { return wait.NeedsBounds && !s.hasBounds }))]
 }
 
 func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effects[*alertstore.Identity]) heldAlerts {

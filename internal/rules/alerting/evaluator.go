@@ -205,7 +205,7 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 			state.finalThrough = e.getFinalAlertsTime(state)
 			read := state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)
 			if steps.Count == 0 && state.uncertain.activeAt != 0 {
-				read.certainFrom, state.uncertain.checkedWatermark = state.uncertain.activeAt, e.published.Watermark
+				read.uncertain, state.uncertain.checkedWatermark = state.uncertain, e.published.Watermark
 			}
 			run.reads, state.readEpoch = append(run.reads, read), e.published.Epoch
 		}

@@ -21,18 +21,19 @@ type ruleRead struct {
 	// newSteps holds the steps that the rule evaluates for the first time.
 	newSteps matrix.Steps
 	segments []segmentRead
-	// certainFrom, unless it is 0, is the first step whose certain rows are read.
-	certainFrom int64
+	// uncertain is the zero value unless the certain rows are read.
+	uncertain uncertainStarts
 }
 
 // segmentRead brings a segment to the epoch of the batch.
 type segmentRead struct {
 	*segment
-	request condition.Request
-	rows    condition.Update
-	overdue condition.InputResult
-	certain condition.CertainRows
-	deleted []condition.DeletedRows
+	request    condition.Request
+	rows       condition.Update
+	overdue    condition.InputResult
+	certain    condition.CertainRows
+	certainErr error
+	deleted    []condition.DeletedRows
 }
 
 // planRead asks for newSteps of the segment due, which may be nil, and for the changes of all steps that were read before.

@@ -51,7 +51,7 @@ type preparedCondition struct {
 	scopeNames []string
 	// groupings is parallel to selectors.
 	groupings []*grouping
-	// getCertaintyPlan returns the result of newCertaintyPlan.
+	// getCertaintyPlan returns the result of newCertaintyPlan for the instance.
 	getCertaintyPlan func() *certaintyPlan
 }
 
@@ -136,7 +136,7 @@ func (c *catalog) getCondition(rule *ruleset.Rule) *preparedCondition {
 		for _, member := range prepared.selectors {
 			prepared.groupings = append(prepared.groupings, c.getGrouping(member))
 		}
-		prepared.getCertaintyPlan = sync.OnceValue(func() *certaintyPlan { return newCertaintyPlan(c.set, rule, prepared) })
+		prepared.getCertaintyPlan = sync.OnceValue(func() *certaintyPlan { return newCertaintyPlan(c.set, rule, prepared, topology.DefaultPartitionLabel) })
 		c.prepared[rule] = prepared
 	}
 	return c.prepared[rule]

@@ -1,6 +1,7 @@
 package condition
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -13,13 +14,14 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
 
-// CertainRows holds the ascending times of the steps at which no sample of an overdue series can remove a row.
+// CertainRows holds the times of the steps at which no sample of an overdue series can remove a row.
 type CertainRows map[labels.Labels][]int64
 
 // ListTimes returns those of a row of the rule.
@@ -36,43 +38,43 @@ type GapKey struct {
 	MinAge, Due, End int64
 }
 
-// certaintyPlan is what ReadCertainRows needs of a rule. It is immutable.
+const (
+	// maxCertaintyRuns bounds the queries among which the steps are divided, each with the series that are incomplete at any of its own.
+	maxCertaintyRuns = 4
+	// maxFallbackLabels bounds the labels that are tried where the instance does not tell the hosts apart.
+	maxFallbackLabels = 6
+)
+
+// certaintyPlan is a rule's expression for rewrite.SelectCertainRows with one label. It is immutable.
 type certaintyPlan struct {
-	// tree is the rule's expression, with those of the recording rules that mix instances in place of their names.
+	// tree has the expressions of the recording rules that mix the values of the label in place of their names.
 	tree parser.Expr
 	// recordedSince is the last step at which tree can differ from the rule, because one of those had not begun.
 	recordedSince int64
-	// groupings is parallel to the selectors of the condition, and groups their series by instance.
-	groupings []*grouping
 }
 
 // newCertaintyPlan returns nil if an overdue series can disprove every row of the rule, as for an average or a ratio of rates.
-func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCondition) *certaintyPlan {
+func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCondition, labelName string) *certaintyPlan {
 	tree, err := compiler.Parser().ParseExpr(rule.Text)
-	if err != nil || rule.IsSequential || rule.DependsOnRange || prepared.keys.Contains(topology.DefaultPartitionLabel) {
+	if err != nil || rule.IsSequential || rule.DependsOnRange || prepared.keys.Contains(labelName) {
 		return nil
 	}
 	expanded := rewrite.Expand(tree, rule.StepInterval, func(matchers []*labels.Matcher) []*rewrite.Rule {
 		if slices.ContainsFunc(set.FindRecordingRules(matchers), func(recorder *ruleset.Rule) bool {
-			_, writesInstance := recorder.Labels[topology.DefaultPartitionLabel]
-			return writesInstance || !newCondition(set, recorder).keys.Contains(topology.DefaultPartitionLabel)
+			_, writesLabel := recorder.Labels[labelName]
+			return writesLabel || !newCondition(set, recorder).keys.Contains(labelName)
 		}) {
 			return set.FindRewriteRules(matchers)
 		}
 		return nil
 	})
 	plan := &certaintyPlan{}
-	if plan.tree, err = compiler.Parser().ParseExpr(expanded.Text); err != nil || len(expanded.Remaining) > 0 || rewrite.SelectCertainRows(plan.tree, nil, 0) == nil {
+	if plan.tree, err = compiler.Parser().ParseExpr(expanded.Text); err != nil || len(expanded.Remaining) > 0 ||
+		rewrite.SelectCertainRows(plan.tree, rewrite.IncompleteSeries{Name: labelName}, set.FindRewriteRules) == nil {
 		return nil
 	}
 	for _, use := range expanded.Expanded {
 		plan.recordedSince = max(plan.recordedSince, max(use.Rule.Since, use.Rule.EndTime)+use.MaxAge)
-	}
-	for i, member := range prepared.selectors {
-		member.Keys, member.Path = compiler.LabelNames{Names: []string{topology.DefaultPartitionLabel}, IsFinite: true}, nil
-		byInstance := newGrouping(member, prepared.groupings[i].source)
-		byInstance.isUncounted = true
-		plan.groupings = append(plan.groupings, byInstance)
 	}
 	return plan
 }
@@ -82,46 +84,146 @@ func (r *Reader) CanHaveCertainRows(rule *ruleset.Rule) bool {
 	return r.getCatalog().getCondition(rule).getCertaintyPlan() != nil
 }
 
-// ReadCertainRows evaluates a rule with the least favorable samples of every instance that has a gap, other than those in timedOut.
-func (r *Reader) ReadCertainRows(ctx context.Context, published topology.Published, rule *ruleset.Rule, steps matrix.Steps, timedOut map[GapKey]bool) (CertainRows, error) {
+// CertaintyRequest asks for the certain rows of a rule.
+type CertaintyRequest struct {
+	Rule  *ruleset.Rule
+	Steps matrix.Steps
+	// HeldTime is the first step at which a start waits. No later gap affects the steps through it.
+	HeldTime int64
+	// TimedOut marks the gaps whose series count as complete.
+	TimedOut map[GapKey]bool
+}
+
+// certaintyRead is one call of ReadCertainRows.
+type certaintyRead struct {
+	*Reader
+	CertaintyRequest
+	published topology.Published
+	set       *ruleset.Set
+	prepared  *preparedCondition
+	certain   CertainRows
+}
+
+// incompleteGroup is series that lack samples which the steps at times can read.
+type incompleteGroup struct {
+	labels labels.Labels
+	times  inputs.TimeRange
+}
+
+// ReadCertainRows evaluates a rule with the least favorable samples of every instance that has a gap.
+func (r *Reader) ReadCertainRows(ctx context.Context, published topology.Published, request CertaintyRequest) (CertainRows, error) {
 	ctx = ruleeval.WithScope(ruleeval.WithReservedCapacity(ctx), ruleeval.Scope{IsStrict: true})
-	plan := r.getCatalog().getCondition(rule).getCertaintyPlan()
+	current := r.getCatalog()
+	read := certaintyRead{r, request, published, current.set, current.getCondition(request.Rule), CertainRows{}}
+	plan := read.prepared.getCertaintyPlan()
 	if plan == nil {
 		return nil, nil
 	}
-	steps = steps.Slice(steps.CountThrough(plan.recordedSince), steps.Count)
-	var reads []*groupingRead
-	var history int64
-	for _, member := range plan.groupings {
-		if !member.HasTime {
-			reads, history = append(reads, &groupingRead{requested: member, grouping: member}), max(history, member.source.History)
-		}
-	}
-	if err := r.readGroups(ctx, published, reads, math.MaxInt64); err != nil {
+	groups, err := read.listIncompleteGroups(ctx, compiler.LabelNames{Names: []string{topology.DefaultPartitionLabel}, IsFinite: true})
+	if err != nil {
 		return nil, err
 	}
-	instances, readsSameStep := map[string]bool{}, slices.ContainsFunc(rule.Prerequisites, func(input ruleset.Prerequisite) bool { return input.IsEarlier })
-	for _, read := range reads {
-		isAwaited := func(gap Gap) bool {
-			isRead := gap.End == 0 || gap.End+read.WindowAge+read.reach.Delay+read.reach.PointAge > steps.Start
-			isRead = isRead && (!read.isAlerts || readsSameStep || gap.Due < steps.End()) // A later rule has yet to write that step.
-			return isRead && !timedOut[GapKey{read.text, read.MinAge, gap.Due, gap.End}]
-		}
-		for _, group := range read.groups {
-			if slices.ContainsFunc(group.Gaps, isAwaited) {
-				instances[group.Labels.Get(topology.DefaultPartitionLabel)] = true
+	err = read.addCertainRows(ctx, plan, topology.DefaultPartitionLabel, groups)
+	if err == nil && len(read.certain) == 0 && len(listValues(groups, topology.DefaultPartitionLabel, request.Steps)) == 1 {
+		err = read.tryOtherLabels(ctx)
+	}
+	return read.certain, err
+}
+
+// tryOtherLabels is for hosts that share one instance, or have none. The rows that are certain by any label are so.
+func (r *certaintyRead) tryOtherLabels(ctx context.Context) error {
+	groups, err := r.listIncompleteGroups(ctx, compiler.LabelNames{})
+	if err != nil || len(groups) == 0 {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(groups[0].labels.Map())), func(name string) bool {
+		return schema.IsMetadataLabel(name) || name == topology.DefaultPartitionLabel || slices.ContainsFunc(groups, func(group incompleteGroup) bool { return !group.labels.Has(name) })
+	})
+	// The series of a host differ in their other labels.
+	slices.SortStableFunc(names, func(a, b string) int {
+		return len(listValues(groups, a, r.Steps)) - len(listValues(groups, b, r.Steps))
+	})
+	for _, name := range names[:min(len(names), maxFallbackLabels)] {
+		if plan := newCertaintyPlan(r.set, r.Rule, r.prepared, name); plan != nil {
+			if err := r.addCertainRows(ctx, plan, name, groups); err != nil {
+				return err
 			}
 		}
 	}
-	bounded := rewrite.SelectCertainRows(plan.tree, slices.Collect(maps.Keys(instances)), time.Duration(history+published.GetLateness())*time.Millisecond)
-	if bounded == nil {
-		return nil, nil
+	return nil
+}
+
+// listIncompleteGroups returns one for each gap, by at least the labels keys. It returns none if there are too many.
+func (r *certaintyRead) listIncompleteGroups(ctx context.Context, keys compiler.LabelNames) (listed []incompleteGroup, _ error) {
+	var reads []*groupingRead
+	for member, shared := range r.prepared.iterateGroupings {
+		member.Keys, member.Path = keys, nil
+		regrouped := newGrouping(member, shared.source)
+		regrouped.isUncounted, reads = true, append(reads, &groupingRead{requested: regrouped, grouping: regrouped})
 	}
-	task, certain := ruleeval.Task{Text: compiler.FormatExpression(bounded), Steps: steps, IsOneOff: true}, CertainRows{}
-	ruleeval.RunTasks(ctx, r.environment.Engine, published, &task)
-	task.VisitPoints(func(rows *matrix.Matrix, row int, time int64, _ float64) {
-		key := rows.Labels[row].DropReserved(schema.IsMetadataLabel)
-		certain[key] = append(certain[key], time)
-	})
-	return certain, task.GetError()
+	if err := r.readGroups(ctx, r.published, reads, math.MaxInt64); err != nil || slices.ContainsFunc(reads, func(read *groupingRead) bool { return read.grouping != read.requested }) {
+		return nil, err
+	}
+	readsSameStep := slices.ContainsFunc(r.Rule.Prerequisites, func(input ruleset.Prerequisite) bool { return input.IsEarlier })
+	for _, read := range reads {
+		for _, group := range read.groups {
+			for _, gap := range group.Gaps {
+				times := inputs.TimeRange{MinTime: gap.Due, MaxTime: cmp.Or(gap.End, r.Steps.End()+1) - 1 + read.WindowAge + read.reach.Delay + read.reach.PointAge}
+				if read.isAlerts && !readsSameStep { // The rule of that alert comes later.
+					times.MinTime++
+				}
+				if !r.TimedOut[GapKey{read.text, read.MinAge, gap.Due, gap.End}] {
+					listed = append(listed, incompleteGroup{group.Labels, times})
+				}
+			}
+		}
+	}
+	return listed, nil
+}
+
+// listValues returns the sorted values of a label in the groups that are incomplete at any of steps.
+func listValues(groups []incompleteGroup, name string, steps matrix.Steps) (values []string) {
+	for _, group := range groups {
+		if group.times.SelectSteps(steps).Count > 0 {
+			values = append(values, group.labels.Get(name))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}
+
+// addCertainRows adds those that follow from the series whose label differs from that of all groups.
+func (r *certaintyRead) addCertainRows(ctx context.Context, plan *certaintyPlan, labelName string, groups []incompleteGroup) error {
+	series := rewrite.IncompleteSeries{Name: labelName}
+	for _, member := range r.prepared.groupings {
+		series.MaxSilence = max(series.MaxSilence, time.Duration(member.source.History+r.published.GetLateness())*time.Millisecond)
+	}
+	var tasks []*ruleeval.Task
+	steps := r.Steps.Slice(r.Steps.CountThrough(plan.recordedSince), r.Steps.Count)
+	heldCount := steps.CountThrough(r.HeldTime)
+	for first, end := 0, 0; first < steps.Count; first = end {
+		if end = heldCount; first >= heldCount {
+			end = min(first+(steps.Count-heldCount-1)/(maxCertaintyRuns-1)+1, steps.Count)
+		}
+		run := steps.Slice(first, end)
+		series.Values = listValues(groups, labelName, run)
+		bounded := rewrite.SelectCertainRows(plan.tree, series, r.set.FindRewriteRules)
+		if bounded == nil {
+			continue
+		}
+		if text, last := compiler.FormatExpression(bounded), len(tasks)-1; last >= 0 && tasks[last].Text == text && tasks[last].Steps.End()+run.Interval == run.Start {
+			tasks[last].Steps.Count += run.Count
+		} else {
+			tasks = append(tasks, &ruleeval.Task{Text: text, Steps: run, IsOneOff: true})
+		}
+	}
+	ruleeval.RunTasks(ctx, r.environment.Engine, r.published, tasks...)
+	var err error
+	for _, task := range tasks {
+		task.VisitPoints(func(rows *matrix.Matrix, row int, time int64, _ float64) {
+			key := rows.Labels[row].DropReserved(schema.IsMetadataLabel)
+			r.certain[key] = append(r.certain[key], time)
+		})
+		err = cmp.Or(err, task.GetError())
+	}
+	return err
 }

@@ -37,7 +37,8 @@ type selector struct {
 	// readsAlerts is the result of ruleset.CanSelectAlerts.
 	readsAlerts bool
 	alertReads
-	reach Reach
+	reach      Reach
+	isLowTotal bool
 	// absentFor is how long, in milliseconds, the rule's for lets a series be absent from the selector's range before that pages.
 	absentFor int64
 }
@@ -92,7 +93,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input, reach 
 		recorders := e.set.FindRecordingRules(input.Matchers)
 		e.selectors = append(e.selectors, selector{
 			Input: input, metricName: compiler.FindMetricName(input.Matchers), isRecorded: len(recorders) > 0, readsAlerts: ruleset.CanSelectAlerts(input.Matchers),
-			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path),
+			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path), isLowTotal: isLowTotal(input),
 		})
 		if isTestedForAbsence(input) {
 			e.selectors[len(e.selectors)-1].absentFor = e.rule.For.Milliseconds()

@@ -48,6 +48,8 @@ type Input struct {
 	AbsenceDelay      int64
 	// CanMissUnknownSeries reports that a series without any saved sample can change a row that others give.
 	CanMissUnknownSeries bool
+	// IsLowTotal reports that the rule compares the sum or the count of the selector with an upper bound.
+	IsLowTotal bool
 	Reach
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
@@ -134,7 +136,7 @@ func (r *Reader) readGroups(ctx context.Context, published topology.Published, p
 
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
-		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts, CanMissUnknownSeries: ages.canMissUnknownSeries(),
+		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts, CanMissUnknownSeries: ages.canMissUnknownSeries(), IsLowTotal: ages.isLowTotal,
 		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey, QuietGaps: r.quietGaps,
 	}

@@ -10,23 +10,32 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
-	"panedb/internal/topology"
 )
 
-// SelectCertainRows returns an expression for rows that vector has whatever samples the series of instances get.
-// Its values mean nothing. It is nil if no row can be shown to be one. Each of those series has a sample within maxSilence.
+// IncompleteSeries is those whose label Name has one of Values. Each has a sample within MaxSilence.
+type IncompleteSeries struct {
+	Name       string
+	Values     []string
+	MaxSilence time.Duration
+}
+
+// maxBoundCalls bounds the work of SelectCertainRows, whose result repeats an operand for each aggregation above it.
+const maxBoundCalls = 500
+
+// SelectCertainRows returns an expression for rows that vector has whatever samples the incomplete series get. Its values mean
+// nothing. It is nil if no row can be shown to be one. A recorded name in vector must keep the label of those series.
 //
 //	before: max(load) > 1, with the instance a
 //	after:  max(load{instance!~"a"}) > 1
 //
 //	before: count(load > 1) < 9
-//	after:  (count(load{instance!~"a"} > 1 or count_over_time(load{instance=~"a"}[45m]) * 0 + 1) and group(load{instance!~"a"} > 1)) < 9
-func SelectCertainRows(vector parser.Expr, instances []string, maxSilence time.Duration) parser.Expr {
-	return bounder{
-		complete:   NewSetMatcher(labels.MatchNotRegexp, topology.DefaultPartitionLabel, instances),
-		incomplete: NewSetMatcher(labels.MatchRegexp, topology.DefaultPartitionLabel, instances),
-		maxSilence: maxSilence,
-	}.boundRows(vector, anySide)
+//	after:  (count(load{instance!~"a"} > 1 or count_over_time(load{instance=~"a"}[45m])) and group(load{instance!~"a"} > 1)) < 9
+func SelectCertainRows(vector parser.Expr, series IncompleteSeries, find FindFunc) parser.Expr {
+	b := bounder{
+		IncompleteSeries: series, find: find,
+		complete: NewSetMatcher(labels.MatchNotRegexp, series.Name, series.Values), incomplete: NewSetMatcher(labels.MatchRegexp, series.Name, series.Values),
+	}
+	return b.boundRows(vector, anySide)
 }
 
 // side says how the values of a bound relate to the final ones.
@@ -39,16 +48,19 @@ const (
 )
 
 type bounder struct {
+	IncompleteSeries
 	complete, incomplete *labels.Matcher
-	maxSilence           time.Duration
+	find                 FindFunc
+	callCount            int
 }
 
 // boundRows returns nil, or an expression for some of the final rows of expression, with a bound of each value.
-func (b bounder) boundRows(expression parser.Expr, bounded side) parser.Expr {
-	expression = compiler.UnwrapParentheses(expression)
-	if len(parser.ExtractSelectors(expression)) == 0 {
+func (b *bounder) boundRows(expression parser.Expr, bounded side) parser.Expr {
+	if b.callCount++; b.callCount > maxBoundCalls {
+		return nil
+	} else if expression = compiler.UnwrapParentheses(expression); isConstant(expression) {
 		return expression
-	} else if expression.Type() == parser.ValueTypeVector && isPerInstance(expression) {
+	} else if b.keepsLabel(expression) {
 		return Filter(expression, b.complete)
 	}
 	switch node := expression.(type) {
@@ -56,74 +68,187 @@ func (b bounder) boundRows(expression parser.Expr, bounded side) parser.Expr {
 		return b.boundAggregation(node, bounded)
 	case *parser.BinaryExpr:
 		return b.boundBinary(node, bounded)
+	case *parser.UnaryExpr:
+		return replaceOperand(node, node.Expr, b.boundRows(node.Expr, map[bool]side{true: -bounded, false: bounded}[node.Op == parser.SUB]))
 	case *parser.Call:
-		if operand := findValueOperand(node); operand != nil {
-			return replaceOperand(node, operand, b.boundRows(operand, bounded))
-		}
-	case *parser.SubqueryExpr:
-		if node.RangeExpr == nil && node.Range <= node.Step { // It repeats one step, as in the result of Expand.
-			return replaceOperand(node, node.Expr, b.boundRows(node.Expr, bounded))
-		}
+		return b.boundCall(node, bounded)
 	}
 	return nil
 }
 
-func isPerInstance(expression parser.Expr) bool {
-	return compiler.IntersectKeys(compiler.ListInputs(expression, compiler.Input{})).Contains(topology.DefaultPartitionLabel)
+func isConstant(expression parser.Expr) bool { return len(parser.ExtractSelectors(expression)) == 0 }
+
+// keepsLabel reports that each row of expression follows from the series with its value of the label.
+func (b *bounder) keepsLabel(expression parser.Expr) bool {
+	return expression.Type() == parser.ValueTypeVector && compiler.IntersectKeys(compiler.ListInputs(expression, compiler.Input{})).Contains(b.Name)
 }
 
-// findValueOperand returns nil unless call keeps the last value of each row of its first argument.
-func findValueOperand(call *parser.Call) parser.Expr {
-	if slices.Contains([]string{"label_replace", "label_join", "last_over_time", "sort", "sort_desc"}, call.Func.Name) {
-		return call.Args[0]
-	}
-	return nil
-}
+var (
+	// valueKeepingFunctions return the value of each row of their first argument, and monotonicFunctions no less for a greater one.
+	valueKeepingFunctions = []string{"label_replace", "label_join", "sort", "sort_desc", "vector"}
+	monotonicFunctions    = slices.Concat(valueKeepingFunctions, []string{"ceil", "floor", "round", "clamp_min", "clamp_max", "exp", "sgn"})
+	// selectingWindows return a value between the least and the greatest of their window.
+	selectingWindows = []string{"avg_over_time", "min_over_time", "max_over_time", "last_over_time"}
+)
 
-func (b bounder) boundAggregation(node *parser.AggregateExpr, bounded side) parser.Expr {
-	if _, isConstant := compiler.UnwrapParentheses(node.Param).(*parser.NumberLiteral); node.Param != nil && (node.Op != parser.QUANTILE || !isConstant) {
+func (b *bounder) boundCall(call *parser.Call, bounded side) parser.Expr {
+	if slices.ContainsFunc(call.Args[1:], func(argument parser.Expr) bool { return !isConstant(argument) }) {
 		return nil
 	}
-	groups := replaceOperand(&parser.AggregateExpr{Op: parser.GROUP, Expr: node.Expr, Grouping: node.Grouping, Without: node.Without}, node.Expr, b.boundRows(node.Expr, anySide))
+	name, operand := call.Func.Name, call.Args[0]
+	switch node := compiler.UnwrapParentheses(operand).(type) {
+	case *parser.VectorSelector: // absent takes labels from it.
+		if name == "absent" {
+			return nil
+		}
+	case *parser.SubqueryExpr:
+		return b.boundWindow(call, node, bounded)
+	case *parser.AggregateExpr:
+		if name == "scalar" && len(node.Grouping) == 0 && !node.Without { // Without the row it is NaN, which passes no bound.
+			return replaceOperand(call, operand, b.boundRows(operand, bounded))
+		}
+	}
+	switch {
+	case name == "absent":
+		return replaceOperand(call, operand, b.listPossibleRows(operand))
+	case slices.Contains(monotonicFunctions, name), slices.Contains([]string{"abs", "sqrt", "ln", "log2", "log10"}, name) && b.findValueRange(operand).lower >= 0:
+		return replaceOperand(call, operand, b.boundRows(operand, bounded))
+	}
+	return nil
+}
+
+func (b *bounder) boundWindow(call *parser.Call, window *parser.SubqueryExpr, bounded side) parser.Expr {
+	name, points := call.Func.Name, replaceOperand(window, window.Expr, b.boundRows(window.Expr, bounded))
+	if points == nil || !slices.Contains(selectingWindows, name) && name != "sum_over_time" {
+		return nil
+	}
+	hasOneStep := window.RangeExpr == nil && window.Range <= window.Step // So has the result of Expand.
+	if hasOneStep || bounded == anySide || name == "max_over_time" && bounded == lowerSide || name == "min_over_time" && bounded == upperSide {
+		return newCall(name, points)
+	}
+	possible := replaceOperand(window, window.Expr, b.listPossibleRows(window.Expr))
+	if possible == nil {
+		return nil
+	}
+	hasAllPoints := &parser.BinaryExpr{Op: parser.EQLC, LHS: newCall("count_over_time", points), RHS: newCall("count_over_time", possible), VectorMatching: &parser.VectorMatching{}}
+	return newSetOperation(newCall(name, points), parser.LAND, hasAllPoints)
+}
+
+// groupRows returns the groups that aggregation has for operand, which may be nil. It is nil unless each has one row, with the labels of its group.
+func groupRows(aggregation *parser.AggregateExpr, operand parser.Expr) parser.Expr {
+	if _, isNumber := compiler.UnwrapParentheses(aggregation.Param).(*parser.NumberLiteral); operand == nil || aggregation.Param != nil && (aggregation.Op != parser.QUANTILE || !isNumber) {
+		return nil
+	}
+	return &parser.AggregateExpr{Op: parser.GROUP, Expr: operand, Grouping: aggregation.Grouping, Without: aggregation.Without}
+}
+
+func (b *bounder) boundAggregation(node *parser.AggregateExpr, bounded side) parser.Expr {
+	certain := b.boundRows(node.Expr, anySide)
+	groups := groupRows(node, certain)
 	if groups == nil || bounded == anySide || node.Op == parser.GROUP {
 		return groups
 	}
-	operandSide, extreme := bounded, findValueRange(node.Expr).getEnd(bounded)
-	switch node.Op {
-	case parser.COUNT:
-		operandSide, extreme = anySide, valueRange{0, 1}.getEnd(bounded)
-	case parser.SUM: // A row can also be absent.
+	var operand parser.Expr
+	extreme := b.findValueRange(node.Expr).getEnd(bounded)
+	if node.Op == parser.SUM { // A row can also be absent.
 		extreme = valueRange{min(extreme, 0), max(extreme, 0)}.getEnd(bounded)
-	case parser.STDDEV, parser.STDVAR:
+	}
+	switch {
+	case node.Op == parser.COUNT && bounded == lowerSide:
+		return replaceOperand(node, node.Expr, certain)
+	case node.Op == parser.COUNT:
+		operand = b.listPossibleRows(node.Expr)
+	case node.Op == parser.SUM && extreme == 0, node.Op == parser.MAX && bounded == lowerSide, node.Op == parser.MIN && bounded == upperSide:
+		return replaceOperand(node, node.Expr, b.boundRows(node.Expr, bounded))
+	case node.Op == parser.QUANTILE, !math.IsInf(extreme, 0) && node.Op != parser.STDDEV && node.Op != parser.STDVAR:
+		operand = b.fillPossibleRows(node.Expr, bounded, extreme)
+	}
+	if operand == nil {
 		return nil
 	}
-	known := b.boundRows(node.Expr, operandSide)
-	isTotal := node.Op == parser.COUNT || node.Op == parser.SUM
-	if isTotal && extreme == 0 || node.Op == parser.MAX && bounded == lowerSide || node.Op == parser.MIN && bounded == upperSide {
-		return replaceOperand(node, node.Expr, known)
-	}
-	unknown := b.fillIncompleteSeries(node.Expr, extreme)
-	if unknown == nil || math.IsInf(extreme, 0) && node.Op != parser.QUANTILE {
-		return nil
-	}
-	return newSetOperation(replaceOperand(node, node.Expr, newSetOperation(known, parser.LOR, unknown)), parser.LAND, groups)
+	return newSetOperation(replaceOperand(node, node.Expr, operand), parser.LAND, groups)
 }
 
-// fillIncompleteSeries returns a row with value for each row that the incomplete series can give vector.
-// It is nil unless every row of vector has the labels of one series of a single selector.
-func (b bounder) fillIncompleteSeries(vector parser.Expr, value float64) parser.Expr {
-	inputs := compiler.ListInputs(vector, compiler.Input{})
-	if len(inputs) != 1 || !inputs[0].Keys.Invert().IsEmpty() || inputs[0].HasTime || inputs[0].MinAge < 0 {
+// fillPossibleRows returns the result of boundRows, and value for each other row that vector can have.
+func (b *bounder) fillPossibleRows(vector parser.Expr, bounded side, value float64) parser.Expr {
+	known, possible := b.boundRows(vector, bounded), b.listPossibleRows(vector)
+	if known == nil || possible == nil {
 		return nil
 	}
-	series := addMatcher(&parser.VectorSelector{LabelMatchers: inputs[0].Matchers}, b.incomplete)
-	counts := newCall("count_over_time", &parser.MatrixSelector{VectorSelector: series, Range: time.Duration(inputs[0].MaxAge)*time.Millisecond + b.maxSilence})
-	zeros := &parser.BinaryExpr{Op: parser.MUL, LHS: counts, RHS: &parser.NumberLiteral{}}
-	return &parser.BinaryExpr{Op: parser.ADD, LHS: zeros, RHS: &parser.NumberLiteral{Val: value}}
+	ones := &parser.AggregateExpr{Op: parser.GROUP, Expr: possible, Without: true}
+	return newSetOperation(known, parser.LOR, &parser.BinaryExpr{Op: parser.MUL, LHS: ones, RHS: &parser.NumberLiteral{Val: value}})
 }
 
-func (b bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr {
-	if matching := node.VectorMatching; matching != nil && (matching.FillValues.LHS != nil || matching.FillValues.RHS != nil) {
+// listPossibleRows returns nil, or an expression for all final rows of vector and perhaps others. Its values mean nothing.
+func (b *bounder) listPossibleRows(vector parser.Expr) parser.Expr {
+	if b.callCount++; b.callCount > maxBoundCalls {
+		return nil
+	} else if vector = compiler.UnwrapParentheses(vector); isConstant(vector) {
+		return vector
+	} else if vector.Type() == parser.ValueTypeScalar {
+		return &parser.NumberLiteral{Val: 1}
+	}
+	if inputs := compiler.ListInputs(vector, compiler.Input{}); len(inputs) == 1 && inputs[0].Keys.Invert().IsEmpty() && !inputs[0].HasTime && inputs[0].MinAge >= 0 {
+		series := addMatcher(&parser.VectorSelector{LabelMatchers: inputs[0].Matchers}, b.incomplete)
+		unknown := newCall("count_over_time", &parser.MatrixSelector{VectorSelector: series, Range: time.Duration(inputs[0].MaxAge)*time.Millisecond + b.MaxSilence})
+		return newSetOperation(cmp.Or(Filter(vector, b.complete), unknown), parser.LOR, unknown)
+	}
+	switch node := vector.(type) {
+	case *parser.AggregateExpr:
+		return groupRows(node, b.listPossibleRows(node.Expr))
+	case *parser.BinaryExpr:
+		return b.listPossibleMatches(node)
+	case *parser.Call:
+		if slices.Contains(monotonicFunctions, node.Func.Name) {
+			return replaceOperand(node, node.Args[0], b.listPossibleRows(node.Args[0]))
+		}
+	}
+	return nil
+}
+
+// oppositeComparisons holds the operator that passes exactly the other numbers.
+var oppositeComparisons = map[parser.ItemType]parser.ItemType{parser.GTR: parser.LTE, parser.GTE: parser.LSS, parser.LSS: parser.GTE, parser.LTE: parser.GTR, parser.EQLC: parser.NEQ}
+
+func (b *bounder) listPossibleMatches(node *parser.BinaryExpr) parser.Expr {
+	if hasFill(node) || node.Op == parser.LOR && !matchesAllLabels(node) {
+		return nil
+	} else if node.Op == parser.LUNLESS {
+		return b.listPossibleRows(node.LHS)
+	}
+	unfiltered, opposite := *node, *node
+	if node.Op.IsComparisonOperator() {
+		unfiltered.Op, unfiltered.ReturnBool = parser.ADD, false
+	}
+	possible := withOperands(&unfiltered, b.listPossibleRows(node.LHS), b.listPossibleRows(node.RHS))
+	if opposite.Op = oppositeComparisons[node.Op]; possible == nil || opposite.Op == 0 || node.ReturnBool {
+		return possible
+	} else if excluded := b.boundRows(&opposite, anySide); excluded != nil {
+		return newSetOperation(possible, parser.LUNLESS, excluded)
+	}
+	return nil // No row would ever be excluded.
+}
+
+func hasFill(node *parser.BinaryExpr) bool {
+	return node.VectorMatching != nil && (node.VectorMatching.FillValues.LHS != nil || node.VectorMatching.FillValues.RHS != nil)
+}
+
+// matchesAllLabels reports that a row of the right operand of "or" stays, or yields to one with its labels.
+func matchesAllLabels(node *parser.BinaryExpr) bool {
+	return !node.VectorMatching.On && len(node.VectorMatching.MatchingLabels) == 0
+}
+
+// withOperands returns nil if left or right is.
+func withOperands(node *parser.BinaryExpr, left, right parser.Expr) parser.Expr {
+	if left == nil || right == nil {
+		return nil
+	}
+	copied := *node
+	copied.LHS, copied.RHS = parenthesize(left), parenthesize(right)
+	return &copied
+}
+
+func (b *bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr {
+	if hasFill(node) || node.ReturnBool {
 		return nil
 	}
 	leftSide, rightSide := bounded, bounded
@@ -132,88 +257,55 @@ func (b bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr 
 	case parser.SUB:
 		rightSide = -bounded
 	case parser.MUL, parser.DIV:
-		if bounded != anySide && min(findValueRange(node.LHS).lower, findValueRange(node.RHS).lower) < 0 {
+		var isMonotonic bool
+		if leftSide, rightSide, isMonotonic = b.findFactorSides(node, bounded); !isMonotonic {
 			return nil
-		} else if node.Op == parser.DIV {
-			rightSide = -bounded
 		}
 	case parser.GTR, parser.GTE, parser.LSS, parser.LTE:
 		if leftSide = upperSide; node.Op == parser.GTR || node.Op == parser.GTE {
 			leftSide = lowerSide
 		}
-		if rightSide = -leftSide; node.ReturnBool || bounded != anySide && (bounded != leftSide || !hasSeries(node.LHS)) {
+		if rightSide = -leftSide; bounded != anySide && (bounded != leftSide || !hasSeries(node.LHS)) {
 			return nil
 		}
+	case parser.NEQ:
+		greater, less := *node, *node
+		greater.Op, less.Op = parser.GTR, parser.LSS
+		return uniteRows(b.boundRows(&greater, bounded), b.boundRows(&less, bounded))
 	case parser.LAND:
 		rightSide = anySide
+	case parser.LUNLESS:
+		return withOperands(node, b.boundRows(node.LHS, bounded), b.listPossibleRows(node.RHS))
 	case parser.LOR:
-		// A row of the right operand stays, or yields to one with its labels, only if all labels are matched.
-		left, right := b.boundRows(node.LHS, bounded), b.boundRows(node.RHS, bounded)
-		if right == nil || bounded != anySide || node.VectorMatching.On || len(node.VectorMatching.MatchingLabels) > 0 {
-			return left
+		if bounded != anySide || !matchesAllLabels(node) {
+			return b.boundRows(node.LHS, bounded)
 		}
-		return newSetOperation(cmp.Or(left, right), parser.LOR, right)
+		return uniteRows(b.boundRows(node.LHS, bounded), b.boundRows(node.RHS, bounded))
 	default:
 		return nil
 	}
-	copied := *node
-	if copied.LHS, copied.RHS = parenthesize(b.boundRows(node.LHS, leftSide)), parenthesize(b.boundRows(node.RHS, rightSide)); copied.LHS == nil || copied.RHS == nil {
+	return withOperands(node, b.boundRows(node.LHS, leftSide), b.boundRows(node.RHS, rightSide))
+}
+
+// uniteRows returns nil if left or right is, since the rows of that operand would never be certain.
+func uniteRows(left, right parser.Expr) parser.Expr {
+	if left == nil || right == nil {
 		return nil
 	}
-	return &copied
+	return newSetOperation(left, parser.LOR, right)
 }
 
-// valueRange is the least and the greatest value that the rows of an expression can have.
-type valueRange struct{ lower, upper float64 }
-
-var (
-	allValues         = valueRange{math.Inf(-1), math.Inf(1)}
-	nonNegativeValues = valueRange{0, math.Inf(1)}
-)
-
-func (r valueRange) getEnd(bounded side) float64 {
-	if bounded == lowerSide {
-		return r.lower
+// findFactorSides returns the sides of the operands that bound a product or a quotient.
+func (b *bounder) findFactorSides(node *parser.BinaryExpr, bounded side) (leftSide, rightSide side, isMonotonic bool) {
+	left, right := b.findValueRange(node.LHS), b.findValueRange(node.RHS)
+	getSide := func(factor valueRange) side { return map[bool]side{true: -bounded, false: bounded}[factor.lower < 0] }
+	switch {
+	case bounded == anySide, right.lower == right.upper:
+		return getSide(right), bounded, true
+	case left.lower == left.upper && node.Op == parser.MUL:
+		return bounded, getSide(left), true
+	case node.Op == parser.DIV:
+		return bounded, -bounded, min(left.lower, right.lower) >= 0
 	}
-	return r.upper
-}
-
-// findValueRange assumes only that up is 0 or 1, and that a counter is not negative.
-func findValueRange(expression parser.Expr) valueRange {
-	switch node := compiler.UnwrapParentheses(expression).(type) {
-	case *parser.NumberLiteral:
-		return valueRange{node.Val, node.Val}
-	case *parser.VectorSelector:
-		if compiler.FindMetricName(node.LabelMatchers) == "up" {
-			return valueRange{0, 1}
-		}
-	case *parser.MatrixSelector:
-		return findValueRange(node.VectorSelector)
-	case *parser.SubqueryExpr:
-		return findValueRange(node.Expr)
-	case *parser.Call:
-		switch name := node.Func.Name; {
-		case slices.Contains([]string{"rate", "irate", "increase", "changes", "resets", "count_over_time", "abs"}, name):
-			return nonNegativeValues
-		case slices.Contains([]string{"avg_over_time", "min_over_time", "max_over_time"}, name), findValueOperand(node) != nil:
-			return findValueRange(node.Args[0])
-		}
-	case *parser.AggregateExpr:
-		switch operand := findValueRange(node.Expr); {
-		case node.Op == parser.AVG, node.Op == parser.MIN, node.Op == parser.MAX:
-			return operand
-		case node.Op == parser.COUNT, node.Op == parser.SUM && operand.lower >= 0:
-			return nonNegativeValues
-		}
-	case *parser.BinaryExpr:
-		switch left := findValueRange(node.LHS); {
-		case node.ReturnBool:
-			return valueRange{0, 1}
-		case node.Op == parser.LAND, node.Op == parser.LUNLESS, node.Op.IsComparisonOperator() && hasSeries(node.LHS):
-			return left
-		case (node.Op == parser.ADD || node.Op == parser.MUL || node.Op == parser.DIV) && min(left.lower, findValueRange(node.RHS).lower) >= 0:
-			return nonNegativeValues
-		}
-	}
-	return allValues
+	return bounded, bounded, min(left.lower, right.lower) >= 0
 }

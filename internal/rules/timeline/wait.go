@@ -38,6 +38,8 @@ type Wait struct {
 	CertainTimes []int64
 	// ActiveBefore, unless it is 0, restricts a WaitIfFiring to the alerts that became active before it.
 	ActiveBefore int64
+	// NeedsBounds reports a WaitIfFiring that the caller omits unless it can find CertainTimes.
+	NeedsBounds bool
 	// IsSilent reports a WaitIfFiring that can last for the lateness window. The readers of the rule do not wait with it.
 	IsSilent bool
 }

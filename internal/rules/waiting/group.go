@@ -10,11 +10,17 @@ import (
 	"panedb/internal/topology"
 )
 
+// maxPredictionShift is how far, in milliseconds, jitter moves the Due of a gap between two reads.
+const maxPredictionShift = 1000
+
 // gap is the series of a group that lack the same samples.
 type gap struct {
 	condition.Gap
 	// progressAt is the start of their timeout, on the cluster clock, or timedOut.
 	progressAt int64
+	// firingProgressAt is progressAt for a timeline.WaitIfFiring. The return of a series without its backlog does not renew it,
+	// since the hosts of a large fleet return all the time.
+	firingProgressAt int64
 	// faultEnd is the end of the fault that has delayed them, or 0.
 	faultEnd int64
 	// isSilencedByFault reports silent series that have stopped during a fault that ended less than Timeout ago, or goes on.
@@ -88,7 +94,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfEnding}, 0, func(g gap) bool { return isAwaited(g) || g.End == 0 })
 	if tolerance > 0 {
 		tracked.addWaits(timeline.Wait{Kind: timeline.WaitAlways, IsWithinTolerance: true}, 0, isDelayedByFault)
-		tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfFiring, IsWithinTolerance: true}, 0, isAwaited)
+		tracked.addWaits(timeline.Wait{Kind: timeline.WaitIfFiring, IsWithinTolerance: true}, 0, func(g gap) bool { return isAwaited(g) && g.firingProgressAt != timedOut })
 	}
 	for _, end := range listed.Ends {
 		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
@@ -147,6 +153,41 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 			next.progressAt = timedOut
 		}
 	}
+	u.setFiringTimers(gaps, previous)
+}
+
+// setFiringTimers follows setTimers. A hole continues the timeout of the open gap that it has closed, and so does the rest of that gap.
+func (u *groupUpdate) setFiringTimers(gaps, previous []gap) {
+	closed := map[int64]int64{}
+	for i := range gaps {
+		next := &gaps[i]
+		index, found := slices.BinarySearchFunc(previous, *next, compareGaps)
+		if next.firingProgressAt = next.progressAt; found && previous[index].countScheduled() == next.countScheduled() {
+			next.firingProgressAt = min(previous[index].firingProgressAt, next.progressAt)
+		} else if open := findClosedGap(*next, gaps, previous); open != nil && next.faultEnd == 0 {
+			next.firingProgressAt, closed[open.Due] = open.firingProgressAt, open.firingProgressAt
+		}
+	}
+	for i := range gaps {
+		next := &gaps[i]
+		if progressAt, found := closed[next.Due]; found && next.End == 0 {
+			next.firingProgressAt = progressAt
+		}
+		if next.firingProgressAt != timedOut && u.Faults.measureServingTime(next.firingProgressAt, u.Now) >= Timeout {
+			next.firingProgressAt = timedOut
+		}
+	}
+}
+
+// findClosedGap returns the open gap of previous from which the series of hole have left, or nil. Its prediction can move when it gets its end.
+func findClosedGap(hole gap, gaps, previous []gap) *gap {
+	first, _ := slices.BinarySearchFunc(previous, gap{Gap: condition.Gap{Due: hole.Due - maxPredictionShift}}, compareGaps)
+	for i := first; hole.End != 0 && i < len(previous) && previous[i].Due <= hole.Due+maxPredictionShift; i++ {
+		if index, found := slices.BinarySearchFunc(gaps, previous[i], compareGaps); previous[i].End == 0 && (!found || gaps[index].countScheduled() < previous[i].countScheduled()) {
+			return &previous[i]
+		}
+	}
+	return nil
 }
 
 // addWaits adds a copy of template for each time in which the counted gaps have more than tolerance series.

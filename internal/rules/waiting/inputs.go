@@ -48,6 +48,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		} else if wait.Through != math.MaxInt64 {
 			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
+		wait.NeedsBounds = wait.Kind == timeline.WaitIfFiring && !wait.IsSilent && !i.IsLowTotal
 		if wait.From += i.Delay; wait.ActiveBefore != 0 {
 			wait.ActiveBefore += i.Delay
 		}
@@ -152,7 +153,7 @@ func (in Inputs) ListTimedOutGaps() map[condition.GapKey]bool {
 			for _, next := range tracked.gaps {
 				key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: next.Due, End: next.End}
 				previous, found := isTimedOut[key]
-				isTimedOut[key] = next.progressAt == timedOut && !next.isSilencedByFault && !input.IsAlerts && (previous || !found)
+				isTimedOut[key] = next.firingProgressAt == timedOut && !next.isSilencedByFault && !input.IsAlerts && (previous || !found)
 			}
 		}
 	}

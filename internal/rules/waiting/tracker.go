@@ -6,7 +6,7 @@
 // overdue, or any series that a fault has delayed, until those have made no progress for Timeout of serving
 // time. A series that has ended during a fault is awaited too, because its successor can be in a retry.
 // Series that are still overdue after that are silent, and hold only what timeline.Wait says.
-// The end of a firing waits for every overdue series, and so does a start that they can disprove.
+// The end of a firing waits for every overdue series, and so does a start that they are shown to be able to disprove.
 package waiting
 
 import (
