@@ -41,6 +41,7 @@ The fix first made the last row of the table wait too, since any series can disp
 | One of 1,000 hosts a minute returns after a pause, without a backlog | Each return closed a gap, which restarted its 90 s. No page came in 345 s | For a start, a hole continues the timeout of the gap that it has closed |
 | The hosts have another label than `instance` | One slow host excluded all | With a single incomplete instance, the other labels of its series are tried |
 | The loaded host loses a scrape a minute, or is late itself | A later gap excluded it at all steps | The steps through the held one are evaluated apart |
+| A slow host joins a recorded filter, or a count is by `__name__` | The bound missed its row, so a low count paged falsely | The rows that the recording rule can give count. A group by name has no bounds |
 
 So an average, a high sum of gauges, a ratio of rates and `histogram_quantile` can still start falsely while up to 2% of their series lag. `known.txt` has the expected failure.
 No rule can fix that and page in time: the history in which the slow host's backlog disproves the start equals the one in which it does not, until that backlog arrives.

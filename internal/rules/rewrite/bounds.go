@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
 	"panedb/internal/compiler"
 )
@@ -138,6 +139,8 @@ func (b *bounder) boundWindow(call *parser.Call, window *parser.SubqueryExpr, bo
 func groupRows(aggregation *parser.AggregateExpr, operand parser.Expr) parser.Expr {
 	if _, isNumber := compiler.UnwrapParentheses(aggregation.Param).(*parser.NumberLiteral); operand == nil || aggregation.Param != nil && (aggregation.Op != parser.QUANTILE || !isNumber) {
 		return nil
+	} else if slices.ContainsFunc(aggregation.Grouping, schema.IsMetadataLabel) { // The possible rows lack those labels.
+		return nil
 	}
 	return &parser.AggregateExpr{Op: parser.GROUP, Expr: operand, Grouping: aggregation.Grouping, Without: aggregation.Without}
 }
@@ -191,6 +194,14 @@ func (b *bounder) listPossibleRows(vector parser.Expr) parser.Expr {
 	if inputs := compiler.ListInputs(vector, compiler.Input{}); len(inputs) == 1 && inputs[0].Keys.Invert().IsEmpty() && !inputs[0].HasTime && inputs[0].MinAge >= 0 {
 		series := addMatcher(&parser.VectorSelector{LabelMatchers: inputs[0].Matchers}, b.incomplete)
 		unknown := newCall("count_over_time", &parser.MatrixSelector{VectorSelector: series, Range: time.Duration(inputs[0].MaxAge)*time.Millisecond + b.MaxSilence})
+		for _, recorder := range b.find(inputs[0].Matchers) { // Its inputs can give it a series that it has not had.
+			if rows := recorder.Restrict(inputs[0].Matchers); rows != nil && recorder.Until == 0 {
+				if rows = b.listPossibleRows(rows); rows == nil {
+					return nil
+				}
+				unknown = newSetOperation(unknown, parser.LOR, cmp.Or(Filter(recorder.addLabels(rows), b.incomplete), unknown))
+			}
+		}
 		return newSetOperation(cmp.Or(Filter(vector, b.complete), unknown), parser.LOR, unknown)
 	}
 	switch node := vector.(type) {
@@ -210,7 +221,7 @@ func (b *bounder) listPossibleRows(vector parser.Expr) parser.Expr {
 var oppositeComparisons = map[parser.ItemType]parser.ItemType{parser.GTR: parser.LTE, parser.GTE: parser.LSS, parser.LSS: parser.GTE, parser.LTE: parser.GTR, parser.EQLC: parser.NEQ}
 
 func (b *bounder) listPossibleMatches(node *parser.BinaryExpr) parser.Expr {
-	if hasFill(node) || node.Op == parser.LOR && !matchesAllLabels(node) {
+	if hasUnboundedMatching(node) || node.Op == parser.LOR && !matchesAllLabels(node) {
 		return nil
 	} else if node.Op == parser.LUNLESS {
 		return b.listPossibleRows(node.LHS)
@@ -228,8 +239,10 @@ func (b *bounder) listPossibleMatches(node *parser.BinaryExpr) parser.Expr {
 	return nil // No row would ever be excluded.
 }
 
-func hasFill(node *parser.BinaryExpr) bool {
-	return node.VectorMatching != nil && (node.VectorMatching.FillValues.LHS != nil || node.VectorMatching.FillValues.RHS != nil)
+// hasUnboundedMatching reports a join that fills in missing rows, or that matches on labels which the possible rows lack.
+func hasUnboundedMatching(node *parser.BinaryExpr) bool {
+	matching := node.VectorMatching
+	return matching != nil && (matching.FillValues.LHS != nil || matching.FillValues.RHS != nil || slices.ContainsFunc(matching.MatchingLabels, schema.IsMetadataLabel))
 }
 
 // matchesAllLabels reports that a row of the right operand of "or" stays, or yields to one with its labels.
@@ -248,7 +261,7 @@ func withOperands(node *parser.BinaryExpr, left, right parser.Expr) parser.Expr 
 }
 
 func (b *bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr {
-	if hasFill(node) || node.ReturnBool {
+	if hasUnboundedMatching(node) || node.ReturnBool {
 		return nil
 	}
 	leftSide, rightSide := bounded, bounded
