@@ -12,7 +12,7 @@
 - **Tests:** `TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape`, and the instance `later` of `TestLateFiringsPageAndInhibit`.
 - **Cost:** `GET` requests to Alertmanager for up to 20 minutes after a late start. A receiver that refuses them loses nothing.
 
-## Three more missed pages
+## Four more missed pages
 
 - **Found by:** a model's independent test of [the fix that followed](extended-late-firing-pages-falsely.md), with a real Alertmanager.
 
@@ -20,8 +20,9 @@
 |---|---|---|
 | A warning fired between two late firings of its inhibitor | Those counted as one, from the first start on | The annotation `panedb_pauses` has the times between them. A pause counts if it has the first flush, or lasts a `group_interval` |
 | A warning began 30 s before its inhibitor, under a `group_wait` of 10 s | The longest `group_wait` of all routes counted | The node follows the alert's labels through the routes, with Alertmanager's own matchers. A matcher that those cannot parse counts both ways |
+| A warning began 15 s before its inhibitor, under a `group_wait` of 5 s | An inhibitor within 25 s counted as preceding the first flush | Only `group_wait` counts for the true times. `TestLateFiringsPageAndInhibit` had asserted that missed page, and now has a `group_wait` of 20 s |
 | A prompt warning began and ended while an ended late firing inhibited it | Only late firings were extended | While one of its late firings outlasts its end, a node extends its prompt ones too |
 
 - **Rejected:** Listing Alertmanager's alerts after every start: a healthy cluster would then poll it without end. Cutting the late firing short: that releases the late alerts which it rightly inhibits. Letting its node post the other alert: the resent end of that alert's node would undo it.
 - **Tests:** Three more cases of the test above, and `TestPromptFiringOutlastsALateInhibitorThatHasEnded`.
-- **What remains:** The third case, if no rule of the prompt alert's node has such a late firing; `TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode` shows it. An inhibitor that starts within 25 s counts as preceding the first flush, whatever the `group_wait`. A failover forgets the pauses. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.
+- **What remains:** The last case, if no rule of the prompt alert's node has such a late firing; `TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode` shows it. A failover forgets the pauses. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.

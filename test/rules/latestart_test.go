@@ -44,7 +44,7 @@ func TestLateFiringsPageAndInhibit(t *testing.T) {
 	}))
 	t.Cleanup(webhook.Close)
 	address := harness.FormatAddress(harness.ReservePorts(t))
-	config := harness.WriteFile(t, "alertmanager.yaml", `route: {receiver: pager, group_by: [alertname], group_wait: 5s, group_interval: 2s}
+	config := harness.WriteFile(t, "alertmanager.yaml", `route: {receiver: pager, group_by: [alertname], group_wait: 20s, group_interval: 2s}
 inhibit_rules: [{source_matchers: [alertname=Down], target_matchers: [alertname=~Slow|Stuck], equal: [instance]}]
 receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 	harness.StartProgram(t, "prometheus-alertmanager", "--config.file="+config, "--storage.path=data", "--web.listen-address="+address, "--cluster.listen-address=")

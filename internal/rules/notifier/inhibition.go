@@ -136,8 +136,8 @@ func parseTime(text string, fallback int64) int64 {
 	return fallback
 }
 
-// getLastInhibitingStart returns the time before which an inhibitor can precede the first flush of a firing, on any of its routes.
-// The start of an inhibitor that is within the delay of a prompt start can do so too.
+// getLastInhibitingStart returns the posted start before which an inhibitor can have preceded the first flush
+// of a firing, on any of its routes. That of a prompt inhibitor can precede its arrival by up to the delay of a late start.
 func (t groupTiming) getLastInhibitingStart(startsAt int64) int64 {
 	return startsAt + max(t.maxWait, defaultMaxStartDelay.Milliseconds())
 }
@@ -146,7 +146,7 @@ func (t groupTiming) getLastInhibitingStart(startsAt int64) int64 {
 func (t groupTiming) getUninhibitedDuration(firing firingTimes, inhibitors []firingTimes, now int64) int64 {
 	firstFlush := firing.startsAt + t.wait
 	index := slices.IndexFunc(inhibitors, func(inhibitor firingTimes) bool {
-		return inhibitor.startsAt < min(firing.endsAt, t.getLastInhibitingStart(firing.startsAt)) && inhibitor.endsAt > firstFlush
+		return inhibitor.startsAt < min(firing.endsAt, firing.startsAt+max(t.maxWait, 1)) && inhibitor.endsAt > firstFlush
 	})
 	// Its group has had the first flush, so it needs to last until the next.
 	flushDelay, endsAt := t.interval+DispatchInterval.Milliseconds(), min(firing.endsAt, now)

@@ -52,7 +52,7 @@ func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 		"before an inhibitor that goes on":           {[]int64{60}, []int64{0, 45}, "", []string{"warning 500(0)..810(45)"}},
 		"past the end of the inhibitor":              {[]int64{0, 300}, []int64{255, 360}, "", []string{"warning 500(255)..860(360)"}},
 		"between two inhibitors":                     {[]int64{0, 45, 120, 180}, []int64{60, 105}, "", []string{"warning 500(60)..865(105)"}},
-		"before the inhibitor on its own route":      {[]int64{30, 135}, []int64{0, 60}, otherRoutes, []string{"warning 500(0)..665(60)"}},
+		"before the inhibitor on its own route":      {[]int64{15, 120}, []int64{0, 60}, otherRoutes, []string{"warning 500(0)..665(60)"}},
 		"across a short pause of the inhibitor":      {[]int64{0, 60, 75, 120}, []int64{15, 105}, "", nil},
 		"within the inhibitor":                       {[]int64{0, 120}, []int64{30, 90}, "", nil},
 		"inhibited within group_wait":                {[]int64{15, 120}, []int64{0, 90}, "", nil},
