@@ -2,9 +2,10 @@ package backups
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -79,7 +80,7 @@ func startPrometheus(t *testing.T, writeURL string) string {
 // readScrapes returns the samples of the job in (after, through], as text by their series.
 func readScrapes(t *testing.T, serverURL string, after, through int64, form url.Values) map[string]string {
 	var data struct{ Result model.Matrix }
-	form.Set("query", fmt.Sprintf(`{job="shop",instance!=""}[%dms]`, through-after+minute))
+	form.Set("query", fmt.Sprintf(`{job="shop"}[%dms]`, through-after+minute))
 	form.Set("time", harness.FormatTime(through))
 	harness.GetData(t, serverURL, "/api/v1/query", form, &data)
 	scrapes := map[string]string{}
@@ -101,10 +102,15 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	}
 	s, balancer := startSeaweedFS(t), startLoadBalancer(t)
 	var falsePage atomic.Pointer[string]
-	var isLost atomic.Bool // The first cluster can be ready long before its Prometheus.
+	var minStart atomic.Int64 // The first step of the first cluster can precede the first scrape.
+	minStart.Store(math.MaxInt64)
 	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); isLost.Load() && strings.Contains(string(body), "ShopAbsent") { // A truncated notification is sent again.
-			falsePage.Store(new(string(body)))
+		var alerts []model.Alert
+		_ = json.NewDecoder(r.Body).Decode(&alerts) // A truncated notification is sent again.
+		for _, posted := range alerts {
+			if alert, _ := harness.RestoreTrueTimes(posted, time.Now()); alert.Name() == "ShopAbsent" && alert.StartsAt.UnixMilli() > minStart.Load() {
+				falsePage.Store(new(fmt.Sprint(alert.Labels, alert.StartsAt)))
+			}
 		}
 	}))
 	t.Cleanup(alertmanager.Close)
@@ -120,6 +126,7 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 		return s.getData(lost.URLs()[0], "anonymous", "/api/v1/query", url.Values{"query": {"up"}})
 	}, "shop")
 	start := time.Now().UnixMilli() // Prometheus does not send the scrapes that precede the start of its queue.
+	minStart.Store(start)
 	s.queryTenant(lost, "anonymous", "up", start+minute/2)
 	balancer.setCluster(&localcluster.Cluster{})
 	lostAt := time.Now().UnixMilli()
@@ -129,7 +136,7 @@ func TestRecoveryDrillKeepsEverySampleOnce(t *testing.T) {
 	}
 	time.Sleep(time.Until(time.UnixMilli(lostAt + topology.MaxLateness + minute)))
 
-	isLost.Store(true)
+	minStart.Store(0)
 	replacement := s.startCluster(3, options)
 	s.writeText(replacement, "anonymous", "heartbeat{job=\"cron\"} 1\n")
 	ctx, stopSender := context.WithCancel(t.Context())
