@@ -7,4 +7,4 @@
 - **Rejected:** Setting `AlertSince`. That also marks a cluster that began with an import, and would make the later restore refuse its recorded points.
 - **Test:** `TestReplacementClusterEvaluatesNoAlertBeforeItsStart`.
 - **Cost:** One optional field in `rules-start`. Such a cluster notifies no firing from before its start, like a restored one.
-- **Not covered:** A group that a tenant gets between that time and the restore. And until the restore begins, any rule whose window reaches the backup reads only the backlog.
+- **Not covered:** A group that a tenant gets between that time and the restore. And until the restore begins, any rule whose window reaches the backup reads only the backlog, and a point that is stored meanwhile stays so (`TestPointThatIsStoredBeforeARestoreLacksItsBackup`, an expected failure). Holding those rules would stop them for good in a cluster that only shares a target.

@@ -218,10 +218,11 @@ func TestNodeThatIsDownDuringTheInstallCatchesUp(t *testing.T) {
 }
 
 // The restore cannot write its lock, and the source prunes its backup at the first read of a chunk.
+// The case with --backup is an expected failure: it has no successor, and nothing can protect its backup.
 func TestReadOnlyRestoreContinuesWithTheSuccessorOfAPrunedBackup(t *testing.T) {
 	t.Parallel()
-	for _, partitionCount := range []int{2, 3} {
-		t.Run(fmt.Sprint(partitionCount, " partitions"), func(t *testing.T) {
+	for name, partitionCount := range map[string]int{"by files": 2, "by samples": 3, "with --backup": 2} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t)
 			source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": partitionCount})
@@ -245,6 +246,10 @@ func TestReadOnlyRestoreContinuesWithTheSuccessorOfAPrunedBackup(t *testing.T) {
 				}
 				next.ServeHTTP(w, r)
 			})
+			if name == "with --backup" {
+				require.Contains(t, s.requireFailure(target, "restore", s3Target, "--backup", s.listBackups(source, s3Target)[0]), "was pruned while it was read")
+				return
+			}
 			output := s.requireCommand(target, "restore", s3Target)
 			require.Equal(t, s.listBackups(source, s3Target), idPattern.FindAllString(output, -1))
 			require.Equal(t, s.readAnswers(source, "anonymous"), s.readAnswers(target, "anonymous"))
