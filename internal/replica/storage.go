@@ -76,9 +76,13 @@ func (h *Host) tickStorage() {
 	}
 	state := &h.storage
 	writeDelay := state.writeDelay.observe(h.tickCount, h.writer.pendingTicks)
-	delay := max(h.writer.measureDelay(), networkDelay, overloadDelay)
+	delay := max(h.writer.pendingTicks, slices.Max(h.writer.finishedTicks[:]), networkDelay, overloadDelay)
 	// A node that has recovered stays degraded, but only just, so that it can succeed a stalled leader.
 	delay = max(delay, min(state.anyDelay.observe(h.tickCount, delay), consensus.DegradedDelay))
+	// This does not outlast its cause, so that the node can then succeed a leader that is only a few times slower.
+	if h.writer.measureConsecutiveTicks() >= consensus.DegradedDelay {
+		delay = max(delay, consensus.DegradedDelay)
+	}
 	if fault != nil || h.isLogFull.Load() || h.isLowOnSpace.Load() {
 		delay = max(delay, consensus.FailedDelay)
 	}

@@ -139,17 +139,20 @@ func TestOnlyVoterLowOnSpaceTakesOnlyReservedCommands(t *testing.T) {
 	c.requireCommands(testGroup, []string{"barrier", "a"}, 1)
 }
 
-func TestConsecutiveSlowWritesDegradeANode(t *testing.T) {
-	for _, test := range []struct {
-		writer   logWriter
-		expected uint64
-	}{
-		{logWriter{finishedTicks: [3]uint64{18}}, 18},
-		{logWriter{finishedTicks: [3]uint64{3, 3, 3}, pendingTicks: 2}, 3},
-		{logWriter{finishedTicks: [3]uint64{18}, pendingTicks: 2}, consensus.DegradedDelay},
-		{logWriter{finishedTicks: [3]uint64{10, 10}}, consensus.DegradedDelay},
-		{logWriter{finishedTicks: [3]uint64{30, 30, 30}}, 30},
-	} {
-		require.Equal(t, test.expected, test.writer.measureDelay(), "%+v", test.writer.finishedTicks)
+func TestConsecutiveSlowWritesDegradeANodeWhileTheyLast(t *testing.T) {
+	h := &Host{}
+	h.config.setDefaults()
+	h.groups.Store(&map[GroupID]*group{})
+	var delays []uint64
+	for _, durationTicks := range []int{3, 3, 12, 12, 12, 1, 1, 1, 30, 30} {
+		h.writer.enqueue(testGroup, consensus.Record{})
+		h.writer.takeFrame(nil)
+		for range durationTicks {
+			h.tickCount++
+			h.tickStorage()
+		}
+		delays = append(delays, h.storage.delay)
 	}
+	const degraded = consensus.DegradedDelay
+	require.Equal(t, []uint64{3, 3, 12, degraded, degraded, degraded, 12, 12, 30, 30}, delays)
 }

@@ -31,14 +31,10 @@ type logWriter struct {
 	finishedTicks [3]uint64
 }
 
-// measureDelay returns the ticks of the longest recent write. Two consecutive ones reach consensus.DegradedDelay together:
-// an entry waits for the running write and then for its own, and an epoch needs several entries in sequence.
-func (w *logWriter) measureDelay() uint64 {
-	longestTicks := max(w.pendingTicks, slices.Max(w.finishedTicks[:]))
-	if w.finishedTicks[0]+max(w.pendingTicks, w.finishedTicks[1]) >= consensus.DegradedDelay {
-		return max(longestTicks, consensus.DegradedDelay)
-	}
-	return longestTicks
+// measureConsecutiveTicks returns the duration of the last two writes. An entry waits for the
+// running write and then for its own, and an epoch needs several entries in sequence.
+func (w *logWriter) measureConsecutiveTicks() uint64 {
+	return w.finishedTicks[0] + max(w.pendingTicks, w.finishedTicks[1])
 }
 
 func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
