@@ -133,13 +133,13 @@ func (p *producer) getOldestUnlessPaused(start, servingTime int64) int64 {
 func (p *producer) hasHiddenGaps() bool { return p.lateWrites.isMixed && p.hasBacklog() }
 
 // getMixedDelayHold is getHold for the most delayed series. Unless a long fault has delayed them, it leaves a fifth of the
-// lateness window, so that a short fault does not age the watermark.
+// lateness window, or a tenth after the next scrape, so that it does not age the watermark while the producer is on schedule.
 func (p *producer) getMixedDelayHold(request Request) int64 {
 	l, position := &p.lateWrites, p.newest.timestamp
 	if !l.isMixed || request.LiveWatermark == 0 {
 		return Unbounded
 	}
-	delay := min(l.usualDelay+l.usualDelay/delayMarginDivisor, request.Lateness*4/5-p.catchUp.usualLag)
+	delay := min(l.usualDelay+l.usualDelay/delayMarginDivisor, request.Lateness-max(request.Lateness/5, request.Lateness/10+p.getUsualPause())-p.catchUp.usualLag)
 	if p.hasBacklog() && p.settled.timestamp < p.longFaultEnd {
 		delay = max(delay, l.usualDelay)
 	}
