@@ -132,6 +132,13 @@ func (p *producer) getOldestUnlessPaused(start, servingTime int64) int64 {
 // hasHiddenGaps reports whether a scrape that looks complete counts as a gap.
 func (p *producer) hasHiddenGaps() bool { return p.lateWrites.isMixed && p.hasBacklog() }
 
+// mayHideGap is hasHiddenGaps for the time between p.settled and next. A producer that writes only at its scrapes has
+// had nothing to send before one that has arrived on schedule.
+func (p *producer) mayHideGap(next scrape) bool {
+	writesAtScrapes := int64(p.interval) > lagTolerance && int64(p.cadence.usualPause)+overdueAfter >= p.getPeriod()
+	return p.hasHiddenGaps() && (!writesAtScrapes || !p.isOnSchedule(next.timestamp-p.settled.timestamp, next.heardAt-p.settled.heardAt))
+}
+
 // getMixedDelayHold is getHold for the most delayed series. Unless a long fault has delayed them, it leaves a fifth of the
 // lateness window, or a tenth after the next scrape, so that it does not age the watermark while the producer is on schedule.
 func (p *producer) getMixedDelayHold(request Request) int64 {
@@ -145,7 +152,9 @@ func (p *producer) getMixedDelayHold(request Request) int64 {
 	}
 	if delay <= 0 {
 		return Unbounded
-	} else if p.hasHoldingGap(request) {
+	} else if !p.hasBacklog() { // It serves only for a failure of the partition, and must not prolong the cluster's catch-up.
+		return max(request.getRefusalLimit(position-delay), request.Clock)
+	} else if p.hasGap() {
 		position = p.settled.timestamp
 	}
 	return request.getRefusalLimit(position - delay)

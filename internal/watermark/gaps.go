@@ -48,7 +48,7 @@ func (p *producer) isOnSchedule(step, elapsed int64) bool {
 
 // isContiguous reports whether nothing is missing from p.settled up to and including next.
 func (p *producer) isContiguous(next scrape) bool {
-	return next.timestamp == p.settled.timestamp || (!p.hasHiddenGaps() && p.isNextInTime(p.settled, next.timestamp) && next.samples >= p.getScrapeSize())
+	return next.timestamp == p.settled.timestamp || (!p.mayHideGap(next) && p.isNextInTime(p.settled, next.timestamp) && next.samples >= p.getScrapeSize())
 }
 
 func (p *producer) hasGap() bool { return len(p.unsettled) > 0 || !p.isContiguous(p.newest) }
