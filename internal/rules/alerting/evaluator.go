@@ -225,6 +225,9 @@ func (e *evaluator) listAllowedSteps(state *alertRule, due *segment, steps matri
 		state.delayedThrough = steps.End()
 	}
 	state.mutex.Lock()
+	if cause == "" && state.health.WaitCause != "" {
+		state.advancedAt = e.GetClock()
+	}
 	state.health.SetWaitCause(cause, e.getWaitStart(state, steps.Start))
 	if cause != "" {
 		state.repeatMarker(e.GetClock())

@@ -72,6 +72,23 @@ func TestDeferredReaderOfABusyGroupStopsNoOtherRule(t *testing.T) {
 	require.Equal(t, []string{" from 12"}, node.dispatchChanges())
 }
 
+func TestReaderWhoseWaitHasJustEndedIsNotReported(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 1", `count(ALERTS{alertname="R0"})`))
+	node := startNode(f)
+	node.RunLoads(0, 0, 0, 0)
+	for step := int64(3); step <= 8; step++ {
+		node.Advance(startTime + step*pane)
+	}
+	reader := node.findRule("R1")
+	require.Contains(t, node.getEvaluation("R1").LastError, "the rule waits for the ALERTS series")
+
+	// The dispatcher can look at the rule between the answer of its prerequisite and the start of its batch.
+	reader.readable.times[node.findRule("R0").rule.RuleID] = &ruleeval.SavedState{CompleteThrough: startTime + 8*pane}
+	run := node.evaluator.prepareRun(&ruleGroup{batchSteps: 1}, []*alertRule{reader}, newAdmission(node.alertBudget, *node.alertRules.Load()))
+	require.Len(t, run.reads, 1)
+	require.Empty(t, node.describeIncompleteness(node.GetClock()))
+}
+
 func TestRuleThatDoesNotAdvanceIsReported(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
 	node := startNode(f)

@@ -33,7 +33,7 @@ type alertRule struct {
 	hasFinalStep bool
 	// finalStepTimes holds those of all such steps that are not settled. No definition implies them once the rule is added again.
 	finalStepTimes []int64
-	// advancedAt is when evaluatedAt last increased on this node, or was restored, or the steps of the rule changed.
+	// advancedAt is when evaluatedAt last increased on this node, or was restored, or the steps of the rule changed, or their wait ended.
 	advancedAt time.Time
 	// finalThrough is the result of getFinalAlertsTime for the last batch. No later step is settled.
 	finalThrough int64
