@@ -9,4 +9,4 @@
 - **Rejected:** Telling a sender by timestamps off the rule's grid: vmalert aligns its steps too, and corrections move those of a rule. The rule's marker of held steps: it has no labels, so any dead host would delay the page.
 - **Tests:** "the ALERTS of a sender are awaited like its other series" and the three scenarios after it, in `internal/rules/alerting/testdata/readers.txt`.
 - **Cost:** Two optional fields in the reply of `rules.written-steps.v2`, and one in its request, from cluster version 7. Until then the long wait remains for a rule on another node. A reader without common labels now makes that call too, once a pane.
-- **What remains:** Beside a rule of the same name, a sender's lag holds only the starts that its absence can cause, and the ends.
+- **What remains:** Beside a rule of the same name, a sender's lag holds only the starts that its absence can cause, and the ends. `known.txt` has the expected failure.

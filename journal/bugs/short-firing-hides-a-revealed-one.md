@@ -7,4 +7,4 @@
 - **Rejected:** A threshold of `group_wait` alone, or a least factor of growth. A group that exists is flushed only every `group_interval`, so both leave firings without a page. A repeated page is the lesser error.
 - **Tests:** the last three scenarios of `internal/rules/alerting/testdata/corrections.txt`, and `TestCorrections`. Two scenarios had expected no notification for a lengthened firing.
 - **Cost:** A firing of under 5.5 minutes that has paged, and that late samples lengthen, can page again.
-- **What remains:** The original case paged in only 1 of 6 later runs, 2 of them on release 4df59eb5. The end of the short firing is resent every minute, and each resend makes Alertmanager create and flush its group, which then stays for up to 30 s. A start that joins it waits for `group_interval`, and a shorter firing never pages. Posting a resolved alert and then its start to Alertmanager 0.25 shows that. Prometheus resends ends too, but without the delay there would have been none. Keeping a repeated firing for a `group_interval` was not built: it would outlast its own inhibitor, and inhibit later alerts.
+- **What remains:** The original case paged in only 1 of 6 later runs, and in neither of the two on release 4df59eb5. The end of the short firing is resent every minute, and each resend makes Alertmanager create and flush its group, which then stays for up to 30 s. A start that joins it waits for `group_interval`, and a shorter firing never pages. Posting a resolved alert and then its start to Alertmanager 0.25 shows that. Prometheus resends ends too, but without the delay there would have been none. Keeping a repeated firing for a `group_interval` was not built: it would outlast its own inhibitor, and inhibit later alerts. `TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup` is the expected failure.

@@ -87,3 +87,18 @@ func TestNextEvaluatorRepeatsNoFiringThatAnAlertmanagerHasFinished(t *testing.T)
 	next.Dispatch()
 	require.Equal(t, []string{"firing 105(0)..", "prompt 90..", "prompt 90..105"}, next.takeDelivered(1))
 }
+
+// This is an expected failure. The resent end makes Alertmanager flush the alert's group at 120 s,
+// and again only at 420 s, so the firing that late samples have lengthened should last until then.
+func TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup(t *testing.T) {
+	f := newFixture(t, 1, "Errors")
+	rule := f.rules[0]
+	rule.toggleAlert("a", 15)
+	require.Equal(t, []string{"a 15.."}, f.dispatchAt(15))
+	rule.toggleAlert("a", 30)
+	require.Equal(t, []string{"a 15..30"}, f.dispatchAt(30))
+	require.Equal(t, []string{"a 15..30"}, f.dispatchAt(120))
+	rule.toggleAlert("a", 0, 120)
+	sent := f.dispatchAt(135)
+	require.Equal(t, "a 135(0)..255(120)", sent[len(sent)-1], "if the bug is fixed, expect an end after 420")
+}
