@@ -140,24 +140,39 @@ func (p *producer) mayHideGap(next scrape) bool {
 }
 
 // getMixedDelayHold is getHold for the most delayed series. Unless a long fault has delayed them, it leaves a fifth of the
-// lateness window, or a tenth after the next scrape, so that it does not age the watermark while the producer is on schedule.
-func (p *producer) getMixedDelayHold(request Request) int64 {
+// lateness window, or a tenth after the next scrape.
+func (p *producer) getMixedDelayHold(request Request, servingTime int64) int64 {
 	l, position := &p.lateWrites, p.newest.timestamp
 	if !l.isMixed || request.LiveWatermark == 0 {
 		return Unbounded
 	}
-	delay := min(l.usualDelay+l.usualDelay/delayMarginDivisor, request.Lateness-max(request.Lateness/5, request.Lateness/10+p.getUsualPause())-p.catchUp.usualLag)
+	margin := max(request.Lateness/5, request.Lateness/10+p.getUsualPause())
+	delay := min(l.usualDelay+l.usualDelay/delayMarginDivisor, request.Lateness-margin-p.catchUp.usualLag)
 	if p.hasBacklog() && p.settled.timestamp < p.longFaultEnd {
 		delay = max(delay, l.usualDelay)
 	}
-	if delay <= 0 {
-		return Unbounded
-	} else if !p.hasBacklog() { // It serves only for a failure of the partition, and must not prolong the cluster's catch-up.
-		return max(request.getRefusalLimit(position-delay), request.Clock)
-	} else if p.hasGap() {
+	if p.hasBacklog() && p.hasGap() {
 		position = p.settled.timestamp
 	}
-	return request.getRefusalLimit(position - delay)
+	switch hold := request.getRefusalLimit(position - delay); {
+	case delay <= 0:
+		return Unbounded
+	case p.isFarBehind(servingTime):
+		return hold
+	default: // It ages the watermark only if the partition fails.
+		return max(hold, request.Clock)
+	}
+}
+
+// isFarBehind reports whether anything shows that the sender of a mixed producer has more queued than a short fault leaves:
+// a long fault, a pause, a write beyond the usual delay, or its lag. A usualLag of 0 is unknown.
+func (p *producer) isFarBehind(servingTime int64) bool {
+	l, c := &p.lateWrites, &p.catchUp
+	if c.isActive() && c.usualLag != 0 && c.lag-c.usualLag > lagTolerance {
+		return true
+	}
+	hasExcess := l.excessEnd != 0 && servingTime < l.excessEnd+silenceTimeout
+	return p.hasBacklog() && (p.settled.timestamp < p.longFaultEnd || l.pauseEnd > p.settled.heardAt || hasExcess || c.isActive() && c.lag-c.usualLag > p.getLagVariation())
 }
 
 // getLagVariation returns how far the producer's lag can vary while its sender is not behind.

@@ -136,7 +136,7 @@ func TestFaultsAsFrequentAsItsScrapesDoNotHoldTheWatermarkForAnExporter(t *testi
 }
 
 // As with a CloudWatch exporter, each scrape has one current series, and others whose delay plus the interval exceeds the lateness window.
-func TestWatermarkRecoversBesideLateSeriesWithALongInterval(t *testing.T) {
+func TestShortFaultDoesNotHoldTheWatermarkForLateSeriesWithALongInterval(t *testing.T) {
 	t.Parallel()
 	for interval, delay := range map[int64]int64{3 * minute: 7 * minute, 4 * minute: 7 * minute, 5 * minute: 8 * minute} {
 		f := newLiveFleet(4)
@@ -144,6 +144,8 @@ func TestWatermarkRecoversBesideLateSeriesWithALongInterval(t *testing.T) {
 		s.interval, s.devices = interval, []device{{}, {delay: delay}, {delay: delay}}
 		f.run(40 * minute)
 		f.stopCluster(2 * second)
-		f.requireDelivery(t, 12*minute)
+		f.run(30 * minute)
+		require.Empty(t, f.refusedIDs)
+		require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s", interval/second)
 	}
 }
