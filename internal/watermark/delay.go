@@ -28,7 +28,7 @@ type lateWrites struct {
 	// The counts of recent timestamps decay within laggingWindow. lateCount has those of late series, and repeatedCount
 	// the ones among them that had the usual delay.
 	totalCount, lateCount, repeatedCount float32
-	// isMixed is the result of hasLateSeries at the last barrier, unless usualDelay is at the end of the lateness window.
+	// isMixed follows hasLateSeries; see updateMixedState.
 	isMixed bool
 
 	lastCounted int64 // timestamp
@@ -50,7 +50,7 @@ func (p *producer) recordDelay(write Write, pause, clock, servingTime int64, fol
 		}
 	}
 	// Writes can precede the first barrier after an outage, which a step of the newest scrape then reveals.
-	followsOutage := p.newest.timestamp-p.steppedTo > p.getUsualPause()+maxBarrierGap || isFuture(p.newest.timestamp, clock)
+	followsOutage := p.newest.timestamp-p.steppedTo > servingTime-p.steppedAt+catchUpAge || isFuture(p.newest.timestamp, clock)
 	switch delay := p.newest.timestamp - write.Timestamp; {
 	case delay > maxExporterTimestampAge && write.Timestamp > l.interruptedAt && !followsOutage:
 		p.countLateWrite(write, delay)
@@ -94,13 +94,32 @@ func (l *lateWrites) assumeLateSeries() {
 // updateDelay is called at each barrier, elapsed after the previous one. isInterrupted is set for a long outage, and during a history load.
 func (p *producer) updateDelay(request Request, elapsed int64, isInterrupted bool) {
 	l := &p.lateWrites
-	l.isMixed = l.hasLateSeries() && l.usualDelay < request.Lateness-lagTolerance
+	p.updateMixedState(request, isInterrupted)
 	if isInterrupted {
 		l.interruptedAt = request.Clock
 	} else if p.canConfirmDelay() {
 		l.usualDelay = max(l.usualDelay-elapsed/delayDecayDivisor, 0)
 		kept := 1 - float32(elapsed)/float32(max(laggingWindow, elapsed))
 		l.totalCount, l.lateCount, l.repeatedCount = kept*l.totalCount, kept*l.lateCount, kept*l.repeatedCount
+	}
+}
+
+// updateMixedState keeps the state during a backlog of short faults, in which the usual delay may still grow, and does not end it during any backlog.
+func (p *producer) updateMixedState(request Request, isInterrupted bool) {
+	l := &p.lateWrites
+	switch {
+	case l.usualDelay == 0 || l.usualDelay >= request.Lateness-lagTolerance:
+		l.isMixed = false
+	case l.isMixed:
+		l.isMixed = p.hasBacklog() || l.hasLateSeries()
+	case isInterrupted:
+		l.isMixed = l.hasLateSeries()
+	case l.hasLateSeries() && (!p.isInterrupted || !p.hasBacklog()):
+		l.isMixed = true
+		// Its gaps have stayed open for the usual delay, which the hold must not count again.
+		for end := p.settled.timestamp + l.usualDelay; len(p.unsettled) > 0 && p.unsettled[0].timestamp <= end; {
+			p.settleNextScrape()
+		}
 	}
 }
 

@@ -149,3 +149,24 @@ func TestShortFaultDoesNotHoldTheWatermarkForLateSeriesWithALongInterval(t *test
 		require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s", interval/second)
 	}
 }
+
+// The delays are learned while the faults keep its first gaps open.
+func TestGatewayThatBeginsDuringShortFaultsDoesNotHoldTheWatermark(t *testing.T) {
+	t.Parallel()
+	oldCount := 0
+	for seed := range uint64(8) {
+		f := newLiveFleet(4)
+		f.random = rand.New(rand.NewPCG(seed, 6))
+		f.addGateway(queueSender{id: 100, rate: 100, backoff: second}, 5*minute, false)
+		for range 20 {
+			f.run(26 * second)
+			f.injectShortFault()
+		}
+		f.run(3 * minute)
+		require.Empty(t, f.refusedIDs, "seed %d", seed)
+		if f.maxAge > 30*second {
+			oldCount++
+		}
+	}
+	require.LessOrEqual(t, oldCount, 2, "its first timestamps can look like a backlog")
+}
