@@ -104,7 +104,7 @@ func (p *producer) updateDelay(request Request, elapsed int64, isInterrupted boo
 	}
 }
 
-// updateMixedState keeps the state during a backlog of short faults, in which the usual delay may still grow, and does not end it during any backlog.
+// updateMixedState keeps the state during the backlog of a fault, whose writes can look like late series, except at the end of a long outage.
 func (p *producer) updateMixedState(request Request, isInterrupted bool) {
 	l := &p.lateWrites
 	switch {
@@ -114,7 +114,7 @@ func (p *producer) updateMixedState(request Request, isInterrupted bool) {
 		l.isMixed = p.hasBacklog() || l.hasLateSeries()
 	case isInterrupted:
 		l.isMixed = l.hasLateSeries()
-	case l.hasLateSeries() && (!p.isInterrupted || !p.hasBacklog()):
+	case l.hasLateSeries() && (!p.hasBacklog() || !p.isInterrupted && p.settled.timestamp >= p.longFaultEnd):
 		l.isMixed = true
 		// Its gaps have stayed open for the usual delay, which the hold must not count again.
 		for end := p.settled.timestamp + l.usualDelay; len(p.unsettled) > 0 && p.unsettled[0].timestamp <= end; {

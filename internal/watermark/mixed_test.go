@@ -170,3 +170,20 @@ func TestGatewayThatBeginsDuringShortFaultsDoesNotHoldTheWatermark(t *testing.T)
 	}
 	require.LessOrEqual(t, oldCount, 2, "its first timestamps can look like a backlog")
 }
+
+// The samples of the short outages wait in its queue for minutes, and look like late series.
+func TestBacklogInRandomOrderDoesNotMakeAProducerMixed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		f := newLiveFleet(4)
+		f.random = rand.New(rand.NewPCG(seed, 5))
+		f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: randomOrder, rate: 1.05, backoff: second})
+		f.run(4 * minute)
+		f.stopCluster(12 * minute)
+		for range 8 {
+			f.run(9 * second)
+			f.stopCluster(11 * second)
+		}
+		t.Run(fmt.Sprint(seed), f.requireRecovery)
+	}
+}
