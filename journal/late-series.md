@@ -19,7 +19,7 @@ So the timeouts of gaps stay. Only the hold for late series was replaced.
 
 ## The mechanism
 
-A producer is **mixed** if other series than those of its newest scrape are late, and either most of its timestamps are, or their delay is constant. Nothing is then inferred from its gaps. Each scrape of a backlog counts as missing for 95 s of idle time, ordinary late writes extend nothing, and the hold starts the usual delay before the oldest such scrape. It is reported at all times, so it also limits the watermark while that partition is down. Without a long fault it leaves a fifth of the lateness window.
+A producer is **mixed** if other series than those of its newest scrape are late, and either most of its timestamps are, or their delay is constant. Nothing is then inferred from its gaps. Each scrape of a backlog counts as missing for 95 s of idle time, ordinary late writes extend nothing, and the hold starts the usual delay before the oldest such scrape. It is reported at all times, so it also limits the watermark while that partition is down. Without a long fault it leaves a fifth of the lateness window, and it falls behind the clock only after a long fault, a pause, a write beyond the usual delay, or a rise of the lag. A producer that writes only at its scrapes owes nothing before one that is on schedule.
 
 Deleted: `trackLongOutage`, `delayedFrom`, and the three cases of the old hold.
 
@@ -37,25 +37,25 @@ Simulation, 4df59eb5 against this change. Each cell has the refused histories of
 | Producer | 1 to 3 random faults | 5 to 20 short faults |
 |---|---|---|
 | Gateway: 30 series, up to 1, 5 or 8 minutes late | 72, 0 | 20, 1 |
-| The same with 3 to 10 series | 53, 6 | 2, 0 |
+| The same with 3 to 10 series | 53, 4 | 2, 0 |
 | Gateway whose series are all 2 to 8 minutes late | 16, 1 | 7, 1 |
-| Two of four series constantly late | 157, 3 | 13, 0 |
+| Two of four series constantly late | 157, 4 | 13, 0 |
 | One of four series late, with intervals of up to 2 minutes | 135, 16 | 5, 1 |
 | Exporter with its own timestamps | 2, 0 | 0, 0 |
 | Two queues in order | 4, 4 | 0, 0 |
 | Regular | 0, 0 | 0, 0 |
 
-With faults that follow each backoff, regular producers went from 31 to 2, and exporters from 31 to 9. Senders after a pause went from 3 to 1, and two queues under faults that are far apart from 9 to 3. That is 560 before and 48 after, of which 10 are new. In one of those that was traced, the late series had shown only once before the outage. The package's tests with `-seeds 1000` refuse nothing, and seed 18 of the producers that have left is as old as before.
+With faults that follow each backoff, regular producers went from 31 to 2, and exporters from 31 to 10. Senders after a pause went from 3 to 1, and two queues under faults that are far apart from 9 to 3. That is 560 before and 48 after, of which 11 are new. In one of those that was traced, the late series had shown only once before the outage. The package's tests with `-seeds 1000` refuse nothing, and seed 18 of the producers that have left is as old as before.
 
 The cost is in the next table: of 500 histories of a fast sender under 30 short faults, those in which the watermark became over 30 s old, and over 5 minutes. In half of them the producer also misses scrapes.
 
 | Producer | Over 30 s | Over 5 minutes |
 |---|---|---|
-| Gateway | 186, 226 | 15, 19 |
-| With 3 to 10 series | 230, 184 | 153, 31 |
+| Gateway | 186, 226 | 15, 18 |
+| With 3 to 10 series | 230, 178 | 153, 31 |
 | All series late | 338, 267 | 202, 66 |
-| Two of four series late | 36, 26 | 36, 0 |
-| One of four series late | 58, 158 | 31, 25 |
+| Two of four series late | 36, 15 | 36, 0 |
+| One of four series late | 58, 107 | 31, 17 |
 | Exporter | 197, 30 | 122, 1 |
 | Regular, up to 9 minutes behind | 103, 103 | 24, 24 |
 
@@ -69,7 +69,28 @@ Five minutes after the last backlog of random faults, the watermark was still ol
 - **Keeping each scrape open until the usual delay has passed it,** instead of moving the hold. 14 of 400 producers with one late series lost samples instead of 3, and 66 of 400 gateways kept an old watermark instead of 3.
 - **Not saving whether it is mixed.** The first round after a restart then had no hold, and 29 of 400 gateways lost samples. I first blamed an unrelated condition.
 
+## Regressions of the first version
+
+Commit 3030c1a6 was never released. None of the 20,000 histories had shown these.
+
+| Found by | How it showed | Cause | Test |
+|---|---|---|---|
+| A model's independent test, in simulation and on real nodes | One restart beside a target with an interval of 5 minutes and late series stopped the watermark for minutes. In simulation it stayed up to 210 s old for good | The hold counted from the newest scrape, and fell behind the clock before each next one, so the cluster's catch-up never ended | `TestShortFaultDoesNotHoldTheWatermarkForLateSeriesWithALongInterval` |
+| The runs on real nodes below | The watermark reached 98 to 147 s. In simulation, the median was 131 s instead of 25 | A gateway that began during faults became mixed while its open gaps included the usual delay, which then counted twice | `TestGatewayThatBeginsDuringShortFaultsDoesNotHoldTheWatermark` |
+| 1,000 seeds, after that fix | A regular producer lost a backlog in random order | Its queued samples looked like late series, so its gaps were closed | `TestBacklogInRandomOrderDoesNotMakeAProducerMixed` |
+
+## Real nodes
+
+Three nodes, with 20 kills of one node in 10 minutes. From the first on there are late scrapes, a gateway with delays of up to 5 minutes, and a producer that is 7 minutes behind. Three runs each, on a shared machine.
+
+| Build | Refused | Highest age, s | Age from 3 minutes after the last fault, s |
+|---|---|---|---|
+| 4df59eb5 | 0 | 76, 76, 277 | 14, 20, 19 |
+| 3030c1a6 | 0 | 147, 117, 105 | 23, 24, 20 |
+
 ## Left
+
+One short fault can age the watermark by up to 194 s beside a gateway with six series, intervals of 2 to 5 minutes and irregular delays of 400 s or more, which 4df59eb5 did not: `TestOneShortFaultAgesTheWatermarkBesideASparseGateway`. Its lag varies by minutes, which probably looks like a sender that is behind.
 
 A backlog at 1.05 times the clock's rate, of a producer with an interval of a minute or more, can go for 95 s without a write that exceeds the usual delay: `TestSlowBacklogOfALateSeriesWithALongIntervalIsRefused`. A delay within 30 s of the lateness window has only the hold of its gaps.
 

@@ -29,7 +29,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 			p.laggingEnd = request.Clock
 		}
 	}
-	p.updateDelay(request, elapsed, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
+	p.updateDelay(request, elapsed, t.servingTime, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

@@ -92,9 +92,9 @@ func (l *lateWrites) assumeLateSeries() {
 }
 
 // updateDelay is called at each barrier, elapsed after the previous one. isInterrupted is set for a long outage, and during a history load.
-func (p *producer) updateDelay(request Request, elapsed int64, isInterrupted bool) {
+func (p *producer) updateDelay(request Request, elapsed, servingTime int64, isInterrupted bool) {
 	l := &p.lateWrites
-	p.updateMixedState(request, isInterrupted)
+	p.updateMixedState(request, servingTime, isInterrupted)
 	if isInterrupted {
 		l.interruptedAt = request.Clock
 	} else if p.canConfirmDelay() {
@@ -105,7 +105,7 @@ func (p *producer) updateDelay(request Request, elapsed int64, isInterrupted boo
 }
 
 // updateMixedState keeps the state during the backlog of a fault, whose writes can look like late series, except at the end of a long outage.
-func (p *producer) updateMixedState(request Request, isInterrupted bool) {
+func (p *producer) updateMixedState(request Request, servingTime int64, isInterrupted bool) {
 	l := &p.lateWrites
 	switch {
 	case l.usualDelay == 0 || l.usualDelay >= request.Lateness-lagTolerance:
@@ -114,7 +114,7 @@ func (p *producer) updateMixedState(request Request, isInterrupted bool) {
 		l.isMixed = p.hasBacklog() || l.hasLateSeries()
 	case isInterrupted:
 		l.isMixed = l.hasLateSeries()
-	case l.hasLateSeries() && (!p.hasBacklog() || !p.isInterrupted && p.settled.timestamp >= p.longFaultEnd):
+	case l.hasLateSeries() && (!p.hasBacklog() || !p.isInterrupted && p.settled.timestamp >= p.longFaultEnd && servingTime >= l.excessEnd):
 		l.isMixed = true
 		// Its gaps have stayed open for the usual delay, which the hold must not count again.
 		for end := p.settled.timestamp + l.usualDelay; len(p.unsettled) > 0 && p.unsettled[0].timestamp <= end; {

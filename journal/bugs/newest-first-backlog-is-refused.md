@@ -19,7 +19,7 @@ Both forms are in release bbeab1f too. [The measurements](../late-series.md#meas
   - Letting the period grow by a quarter at a time. It then fixed 4 of 14 exporters, instead of 8.
 - **Tests:** `TestBacklogThatGrowsWithEachFaultIsAccepted`, `TestBackoffWithinTheIntervalIsNoIdleTime`.
 - **Cost:** a producer whose interval is raised during a backlog counts as lagging until that ends.
-- **Left:** 11 of 2,000 such histories. In the one that was traced, each fault leaves only part of one scrape.
+- **Left:** 12 of 2,000 such histories. In the one that was traced, each fault leaves only part of one scrape.
 
 ## After one outage, with late series
 

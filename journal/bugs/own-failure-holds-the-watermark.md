@@ -8,9 +8,9 @@ A regression of 4df59eb5, which [removed the bound of 20 minutes](long-refusal-l
 
 | Request | On real nodes | Now |
 |---|---|---|
-| 20,000 series that each begin and end at once, of a tenant with a limit of 100 | 503 after `--write-timeout`, 5 times of 5. Near a limit, one commit admits a few series | No fault |
-| 5 million samples, from a client with a timeout of 1.2 s | Never completes | No fault |
-| Larger than the node's budget, under a `--write-memory` above `--memory-limit` | `memory-in-use`, 17 times of 17. Its retries also paused all writes | No fault |
+| 20,000 series that each begin and end at once, of a tenant with a limit of 100 | 503 after `--write-timeout`, 5 times, and then a final reply. Near a limit, one commit admits a few series | No fault |
+| 5 million samples, from a client with a timeout of 1.2 s | Never completes | No fault; the watermark is 6 s old after 11 minutes |
+| Larger than the node's budget, under a `--write-memory` above `--memory-limit` | `memory-in-use`, 17 times of 17. Its retries also paused all writes, and the watermark was 127 s old after 11.5 minutes | No fault; 6 s |
 | One histogram that exceeds a log entry | By reading; with a `--memory-limit` of 4 GiB it gets 400 first | No fault |
 | Deltas in a full window, beside a saved sample over 200 s older | By reading, and in a test: the hold for the saved sample kept the watermark from the advance that the deltas waited for | Only unconfirmed samples hold |
 | Four uploads of 8 s that together exceed `--write-memory` | They abort each other, and 1 of 20 attempts succeeds | Unchanged: the memory is full, which is an overload, and [such a sender keeps its samples](aborted-upload-loses-backlog.md) |
