@@ -6,7 +6,7 @@
 |---|---|---|
 | At 390 px, the value 11,018,399,744 read "11,018,39" | Labels took 70% of the width, and the table scrolled | The labels of a result wrap |
 | Ticks at 100.25 and 100.75 read 100.3 and 100.8 | Digits were added only until the texts differed | They are added until no tick changes visibly |
-| A range of 15m with a step of 1h graphed the coming hour | The last step was rounded up | It is rounded down |
+| A range of 15m with a step of 1h graphed the coming hour | The last step was rounded up | It is rounded down from the end of the open pane. Rounding down from the clock hid the band of the watermark for part of each pane, which failed an existing test in CI |
 | After a zoom, Run removed "Reset zoom" and kept the zoomed end | Run dropped the history's state | It keeps that unless the end was edited |
 | A mistyped tenant got "Every producer … has reached the watermark" | An empty list had one text | A tenant without producers has its own |
 | The link of `x[1m]` on Query costs opened a range query, which fails | The log has only the text | A link without a range opens such a query as an instant one |

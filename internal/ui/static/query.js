@@ -10,7 +10,7 @@ const defaultStepCount = 240;
 const suggestedRanges = ["5m", "15m", "1h", "6h", "1d", "7d", "instant"];
 
 // Returns the request that the URL parameters describe. One step is at the newest time that the
-// answer can cover, and none is after the end. The browser's clock plays no part.
+// answer can cover, and none is after the end, or after the open pane. The browser's clock plays no part.
 async function createRequest({ query, range, end, step }, signal) {
   const time = end ? Date.parse(end) : undefined;
   if (Number.isNaN(time)) throw new Error(`invalid end "${end}": expected an RFC 3339 time`);
@@ -20,7 +20,7 @@ async function createRequest({ query, range, end, step }, signal) {
   const { watermark, clock } = await getProgress({ signal });
   // Steps at the ends of panes can be served by maintained summaries.
   const anchor = Math.min(Math.floor((time ?? clock) / paneWidth) * paneWidth, watermark || Infinity);
-  const lastStep = anchor + interval * Math.floor(((time ?? clock) - anchor) / interval);
+  const lastStep = anchor + interval * Math.floor(((time ?? clock + paneWidth - 1) - anchor) / interval);
   return { query, steps: { start: lastStep - Math.ceil(duration / interval) * interval, end: lastStep, step: interval } };
 }
 
