@@ -10,6 +10,7 @@ One file for each design decision: the problem, the options with their measureme
 - [write-rounds](write-rounds.md): Writes in rounds
 - [write-decoding-and-apply](write-decoding-and-apply.md): Decoding and applying writes
 - [write-memory](write-memory.md): Memory of writes, and series limits
+- [write-limits](write-limits.md): Every limit that refuses writes, and what frees it
 - [flush-interval](flush-interval.md): The flush interval
 - [client-compatibility](client-compatibility.md): Client compatibility
 - [sender-pairs](sender-pairs.md): Pairs of senders
@@ -22,6 +23,7 @@ One file for each design decision: the problem, the options with their measureme
 - [backlogs](backlogs.md): Senders that are behind
 - [catch-up-at-full-size](catch-up-at-full-size.md): Whether writes starve in a cold start or a catch-up
 - [catch-ups](catch-ups.md): One measure of a producer's gain
+- [late-series](late-series.md): Series that are later than their producer's others
 - [watermark-holds](watermark-holds.md): What holds the watermark
 - [watermark-limits](watermark-limits.md): Limits of the watermark
 - [late-samples](late-samples.md): Bursts of late samples, and the cost of corrections
@@ -155,6 +157,7 @@ One file for each design decision: the problem, the options with their measureme
 ## Backups, import and deletion
 
 - [incremental-backups](incremental-backups.md): Incremental backups, and restores by files
+- [memory-of-an-install](memory-of-an-install.md): The memory of a restore by files
 - [backup](backup.md): Backup, restore and disk use (superseded by incremental backups)
 - [restored-sender-state](restored-sender-state.md): The state of senders in a backup
 - [deletion-savepoints](deletion-savepoints.md): A deletion selects its samples at its first attempt
@@ -186,9 +189,11 @@ One file for each design decision: the problem, the options with their measureme
 
 - [fault-checker](fault-checker.md): The independent fault check
 - [fault-runs](fault-runs.md): Runs of the fault checker
+- [fuzz-runs](fuzz-runs.md): The runs of the fuzz targets
 - [release-f86673b-bugs](release-f86673b-bugs.md): What became of the bugs that were listed for f86673b
 - [unreleased-branch](unreleased-branch.md): The work after bbeab1f that CI refused
 - [open-after-version-6](open-after-version-6.md): What the fixes of cluster version 6 left open, replaced and cost
+- [open-after-version-7](open-after-version-7.md): The same for version 7, with all that is still open
 
 ## Parameters
 

@@ -1,6 +1,6 @@
 # What the fixes of cluster version 6 left open, replaced and cost
 
-The [known issues](../docs/known-issues.md) list the open bugs that a run has shown. This entry has the rest, for the next fixes.
+This is the state at release 4df59eb. [A later entry](open-after-version-7.md) has what is still open.
 
 ## Open, from reading the code
 
