@@ -7,3 +7,4 @@
 - **Rejected:** Holding every pending reader of a held alert: each dead host would delay `count(ALERTS) > 3` by 10 minutes.
 - **Tests:** "the last sample of an alert whose end is held completes no for of a reader" and the scenario after it, in `internal/rules/alerting/testdata/readers.txt`.
 - **Cost:** Such a start is as late as that end. One more optional field in the reply, from cluster version 7.
+- **A first version was too wide:** A model's independent review found that `sum(ALERTS) > n` had no bounds, and so waited with every dead host. It has them now, and a reader that has none waits only for the alerts of its own instance.

@@ -11,3 +11,4 @@
 - **Two more cases,** from a model's independent test:
   - The rules that returned to a node after a pause or a cut paged at once, since only a start counted as the node's own absence. Now 45 s without an epoch do too; see "nor do they when the rule returns to a node that was paused".
   - `max(load) > 50`, and a comparison with a current threshold, paged, because the wait needed all inputs to be silent. Any series that a fault can have silenced now holds the firing of an alert that was pending before, unless that is [certain](one-lagging-host-pages-a-low-count.md) without it. An alert that the silence itself causes still pages after 90 s. See "the last samples of a sender of a lost node complete no for of an aggregate or a join, unless it holds without them".
+- **That hold was too wide again:** By a model's independent review, one host that died with a node held every pending average of the fleet. A condition without bounds now tolerates 2% of such series. More of them still hold it, as in the loss of a zone; `known.txt` has the expected failure.

@@ -38,7 +38,7 @@ The fix first made the last row of the table wait too, since any series can disp
 |---|---|---|
 | One host of 101 lags by 200 s | Every average and ratio paged that late, and so did each form that the rewrite lacked: `max(x) * 100`, `round`, `scalar`, `unless`, subqueries | The rewrite has those forms. A condition without bounds does not wait |
 | One dead host of 200 | It held an average for 81 s, while the alerts that it inhibits went at once. Alertmanager paged 100 hosts | The same |
-| One of 1,000 hosts a minute returns after a pause, without a backlog | Each return closed a gap, which restarted its 90 s. No page came in 345 s | For a start, a hole continues the timeout of the gap that it has closed |
+| One of 1,000 hosts a minute returns after a pause, without a backlog | Each return closed a gap, which restarted its 90 s. No page came in 345 s | For a start, a hole stays timed out if the gap that it has closed was. Continuing a running timeout too paged a low sum whose host returned after 75 s, and sent its backlog after 110 s |
 | The hosts have another label than `instance` | One slow host excluded all | With a single incomplete instance, the other labels of its series are tried |
 | The loaded host loses a scrape a minute, or is late itself | A later gap excluded it at all steps | The steps through the held one are evaluated apart |
 | A slow host joins a recorded filter, or a count is by `__name__` | The bound missed its row, so a low count paged falsely | The rows that the recording rule can give count. A group by name has no bounds |

@@ -25,13 +25,13 @@ func (r valueRange) getEnd(bounded side) float64 {
 	return r.upper
 }
 
-// findValueRange assumes only that up is 0 or 1, and that a counter is not negative.
+// findValueRange assumes only that up and ALERTS are 0 or 1, and that a counter is not negative.
 func (b *bounder) findValueRange(expression parser.Expr) valueRange {
 	switch node := compiler.UnwrapParentheses(expression).(type) {
 	case *parser.NumberLiteral:
 		return valueRange{node.Val, node.Val}
 	case *parser.VectorSelector:
-		if compiler.FindMetricName(node.LabelMatchers) == "up" {
+		if name := compiler.FindMetricName(node.LabelMatchers); name == "up" || name == "ALERTS" {
 			return valueRange{0, 1}
 		}
 		return b.findRecordedRange(node.LabelMatchers)

@@ -18,7 +18,7 @@ type gap struct {
 	condition.Gap
 	// progressAt is the start of their timeout, on the cluster clock, or timedOut.
 	progressAt int64
-	// firingProgressAt is progressAt for a timeline.WaitIfFiring. The return of a series without its backlog does not renew it,
+	// firingProgressAt is progressAt for a timeline.WaitIfFiring. The return of a silent series without its backlog does not renew it,
 	// since the hosts of a large fleet return all the time.
 	firingProgressAt int64
 	// faultEnd is the end of the fault that has delayed them, or 0.
@@ -102,12 +102,14 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 			break
 		}
 	}
-	silentCount := 0
+	silentCount, silencedCount := 0, 0
 	for i, next := range tracked.gaps {
 		if isSilent(next) {
 			if !u.input.IsAlerts && u.Faults.canSilence(next.Due-u.input.MinAge, next.Interval, u.Now) {
-				tracked.gaps[i].isSilencedByFault = true
-				tracked.waits = append(tracked.waits, newSilentWait(next.Due, math.MaxInt64, next.Due))
+				tracked.gaps[i].isSilencedByFault, silencedCount = true, silencedCount+next.Count
+				wait := newSilentWait(next.Due, math.MaxInt64, next.Due)
+				wait.NeedsBounds = silencedCount <= tolerance
+				tracked.waits = append(tracked.waits, wait)
 			}
 			if silentCount += next.Count; silentCount >= tracked.seriesCount {
 				tracked.allSilentSince = next.Due
@@ -156,7 +158,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 	u.setFiringTimers(gaps, previous)
 }
 
-// setFiringTimers follows setTimers. A hole continues the timeout of the open gap that it has closed, and so does the rest of that gap.
+// setFiringTimers follows setTimers. A hole stays timed out if the open gap that it has closed was, and so does the rest of that gap.
 func (u *groupUpdate) setFiringTimers(gaps, previous []gap) {
 	closed := map[int64]int64{}
 	for i := range gaps {
@@ -164,7 +166,7 @@ func (u *groupUpdate) setFiringTimers(gaps, previous []gap) {
 		index, found := slices.BinarySearchFunc(previous, *next, compareGaps)
 		if next.firingProgressAt = next.progressAt; found && previous[index].countScheduled() == next.countScheduled() {
 			next.firingProgressAt = min(previous[index].firingProgressAt, next.progressAt)
-		} else if open := findClosedGap(*next, gaps, previous); open != nil && next.faultEnd == 0 {
+		} else if open := findClosedGap(*next, gaps, previous); open != nil && open.firingProgressAt == timedOut && next.faultEnd == 0 {
 			next.firingProgressAt, closed[open.Due] = open.firingProgressAt, open.firingProgressAt
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/rules/condition"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
+	"panedb/internal/topology"
 )
 
 // Inputs is the overdue inputs of one rule at one epoch. It is immutable. The zero value has none.
@@ -48,7 +49,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		} else if wait.Through != math.MaxInt64 {
 			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
-		wait.NeedsBounds = wait.Kind == timeline.WaitIfFiring && !wait.IsSilent && !i.IsLowTotal
+		wait.NeedsBounds = wait.NeedsBounds || wait.Kind == timeline.WaitIfFiring && !wait.IsSilent && !i.IsLowTotal
 		if wait.From += i.Delay; wait.ActiveBefore != 0 {
 			wait.ActiveBefore += i.Delay
 		}
@@ -117,7 +118,9 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 func (in Inputs) AppendEndingWaits(waits []timeline.Wait, endTime int64) []timeline.Wait {
 	for _, input := range in.inputs {
 		if input.IsAlerts && input.MaxAge > input.WindowAge && endTime != math.MaxInt64 {
-			waits = append(waits, newSilentWait(endTime+input.MinAge, endTime+input.MaxAge, 0))
+			wait := newSilentWait(endTime+input.MinAge, endTime+input.MaxAge, 0)
+			wait.NeedsBounds = !input.Keys.Contains(topology.DefaultPartitionLabel)
+			waits = append(waits, wait)
 		}
 	}
 	return waits
