@@ -165,7 +165,7 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, e
 	waits = s.inputs.AppendEndingWaits(s.inputs.AppendWaits(waits, row.Source.Value()), endTime)
 	for i := count; i < len(waits); i++ {
 		if waits[i].IsWithinTolerance {
-			waits[i].CertainTimes, waits[i].AwaitsCertainTimes = s.certainRows.ListTimes(row.Source.Value()), s.hasBounds && s.certainRows == nil
+			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())
 		}
 		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {
 			waits[i].From = max(waits[i].From, s.After+1)

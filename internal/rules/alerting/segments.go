@@ -26,7 +26,6 @@ type segment struct {
 	epoch       topology.Epoch
 	inputs      waiting.Inputs
 	keptRows    []keptRows
-	// certainRows is nil unless the last batch has read them.
 	certainRows condition.CertainRows
 	// hasBounds reports that the definition can have certain rows, and that the last read of those has not failed.
 	hasBounds bool

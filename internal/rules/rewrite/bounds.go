@@ -290,10 +290,8 @@ func (b *bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr
 	case parser.LUNLESS:
 		return withOperands(node, b.boundRows(node.LHS, bounded), b.listPossibleRows(node.RHS))
 	case parser.LOR:
-		if bounded == upperSide { // The rows of the right operand, usually a 0, would pass and never be certain.
+		if bounded != anySide || !matchesAllLabels(node) { // The rows of the right operand would never be certain.
 			return nil
-		} else if bounded == lowerSide || !matchesAllLabels(node) {
-			return b.boundRows(node.LHS, bounded)
 		}
 		return uniteRows(b.boundRows(node.LHS, bounded), b.boundRows(node.RHS, bounded))
 	default:

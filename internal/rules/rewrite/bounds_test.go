@@ -20,7 +20,7 @@ func TestSomeConditionsHaveNoCertainRows(t *testing.T) {
 	for _, text := range []string{
 		`avg(load) > 1`, `sum(load) > 1`, `max(load) < 1`, `min(load) > 1`, `stddev(up) > 1`, `count(load) == 3`, `topk(1, load) > 1`,
 		`sum(rate(requests[1m])) < 1`, `sum(rate(errors[1m])) / sum(rate(requests[1m])) > 0.1`, `-1 * max(load) > 3`, `absent(load)`,
-		`load unless on () topk(1, up)`, `max(load) * min(load) > 3`, `max(load) > 3 or avg(load) > 1`, `up unless on () avg(load) > 1`, `load > scalar(max(load))`, `(count(load) > bool 3) > 0`,
+		`load unless on () topk(1, up)`, `max(load) * min(load) > 3`, `(count(load > 2) or vector(0)) > 1`, `max(load) > 3 or avg(load) > 1`, `up unless on () avg(load) > 1`, `load > scalar(max(load))`, `(count(load) > bool 3) > 0`,
 	} {
 		require.Nil(t, SelectCertainRows(parseExpression(t, text), IncompleteSeries{"instance", []string{"a"}, time.Minute}, findNoRules), text)
 	}
@@ -34,7 +34,7 @@ func TestNoSampleOfTheIncompleteInstancesRemovesACertainRow(t *testing.T) {
 		`count(up == 0) / count(up) > 0.3`, `100 * count(up == 0) / count(up) < 60`, `avg(up) < 0.6`, `1 - avg(avg_over_time(up[30s])) > 0.3`,
 		`sum(up) < 6`, `sum(load > bool 0) >= 4`, `quantile(0.5, load) > -1`, `quantile(0.3, load) < 1`, `sum(rate(requests[1m])) > 1`,
 		`max(sum by (zone) (rate(requests[1m]))) > 0.6`, `count(up) - count(up == 1) > 2`, `max(up) < 1 or min(load) < -3`,
-		`load > 2 and on (zone) count by (zone) (up == 0) > 1`, `(count(load > 2) or vector(0)) > 1`, `count(load > 0) > count(load < 0)`,
+		`load > 2 and on (zone) count by (zone) (up == 0) > 1`, `count(load > 0) > count(load < 0)`,
 		`max(load) * 100 > 300`, `max(load) / -2 < -1`, `-2 * min(load) > 5`, `-max(load) < -3`, `round(sum(rate(requests[1m]))) > 1`, `sqrt(count(load > 0)) < 2.5`,
 		`up == 0 unless on (zone) avg by (zone) (up) < 0.3`, `max by (zone) (load) > 2 unless on (zone) (up{instance="host.0"} == 0 and load > 3)`, `max(load) > 2 unless count(up == 0) / count(up) > 0.6`,
 		`count(up == 0) / scalar(count(up)) > 0.3`, `load > scalar(count(up == 0))`, `count(count by (instance) (load > 0)) < 5`, `count(sum by (instance) (load) > 1) < 4`,

@@ -202,13 +202,7 @@ func (c *confirmation[L]) recomputeSteps() {
 	for i := range steps {
 		previous, time := phases[len(phases)-1].Status, steps[i].Time
 		next, written := c.applyStep(previous, &steps[i]), alert.Phases[findPhase(alert.Phases, time)].Status
-		if written.FiredAt != time && c.startsUncertainFiring(previous, time) {
-			// The omission would end a notified firing, which its certain steps may still give.
-			if isMovedStart(written, phases) && cmp.Or(firstChange, &steps[i]).Time > c.settledTime && slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.AwaitsCertainTimes }) {
-				c.recordUncertainStart(previous, time)
-				alert.changedAfter = min(cmp.Or(firstChange, &steps[i]).after, omittedAfter)
-				return
-			}
+		if c.startsUncertainFiring(previous, time) && !isMovedStart(written, phases) {
 			if omittedAfter == unchanged {
 				c.countHold(time)
 				c.recordUncertainStart(previous, time)

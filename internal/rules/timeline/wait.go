@@ -36,8 +36,6 @@ type Wait struct {
 	IsWithinTolerance bool
 	// CertainTimes holds, if IsWithinTolerance, the steps at which the alert has its row whatever samples the inputs get.
 	CertainTimes []int64
-	// AwaitsCertainTimes reports that the caller reads those once the alert is in Effects.UncertainStarts.
-	AwaitsCertainTimes bool
 	// ActiveBefore, unless it is 0, restricts a WaitIfFiring to the alerts that became active before it.
 	ActiveBefore int64
 	// NeedsBounds reports a WaitIfFiring that the caller omits unless it can find CertainTimes.
