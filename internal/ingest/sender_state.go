@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/topology"
 )
@@ -55,12 +56,15 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 
 // RemoveForeignIdentities takes the merge switch of the source of validated states. Between that and the switch of this
 // cluster, the two give some deltas different identities. A delta without one is compared by its time and value instead.
+// Only the record of a delta of a pair shows whether its identity is equal in both.
 func (s *Service) RemoveForeignIdentities(states []SenderState, sourceSwitchTime int64) {
 	switchTime, isChosen := s.getSwitchTime(&s.mergeSwitch)
 	if !isChosen && s.config.View.Map().FoundingVersion >= s.mergeSwitch.version {
 		switchTime = math.MinInt64
 	}
 	for index := range states {
-		states[index].Encoded = partition.RemoveDeltaRecords(states[index].Encoded, min(switchTime, sourceSwitchTime), max(switchTime, sourceSwitchTime))
+		state := &states[index]
+		hasOneWriter := !otlp.HasSeveralWriters(state.Labels)
+		state.Encoded = partition.RemoveDeltaRecords(state.Encoded, min(switchTime, sourceSwitchTime), max(switchTime, sourceSwitchTime), hasOneWriter)
 	}
 }

@@ -23,7 +23,8 @@ func NewMergeTag(hash uint32, age int64) MergeTag {
 	return MergeTag(min(uint64(age), math.MaxUint32))<<32 | MergeTag(max(hash, 1))
 }
 
-// EndingTag is that of a sample that belongs to no stream, and lets any other take its series over. It needs Samples.MergesStreams.
+// EndingTag is that of a sample that belongs to no stream, and lets any other take its series over.
+// It is refused while two streams collide in that series. It needs Samples.MergesStreams.
 const EndingTag MergeTag = math.MaxUint64
 
 func (t MergeTag) getHash() uint32 { return uint32(t) }
@@ -43,16 +44,33 @@ func (s *senderStreams) refuseCollisions(write *writeCommand, outcomes []store.O
 	}
 }
 
-// The fingerprint of an ownership of senderStreams has four fields. Only a write with mergesStreams sets the first three.
+// The fingerprint of an ownership of senderStreams has six fields. Only a write with mergesStreams sets the first five.
 //
-//	| 1 + the age of the first sample, or 0: 30 bits | hasEnded | hasFixedStart | the hash of the MergeTag: 32 bits |
+//	| 1 + the age of the first sample, or 0: 28 bits | hadCollision | hasCollision | hasEnded | hasFixedStart | the hash of the MergeTag: 32 bits |
 const (
 	// hasFixedStart is set once a sample of the stream has started before its previous one.
 	hasFixedStart = 1 << 32
 	// hasEnded is set while a sample with EndingTag follows the last one of the stream.
-	hasEnded      = 1 << 33
-	firstAgeShift = 34
+	hasEnded = 1 << 33
+	// hasCollision is set if the ownership has refused a sample since maxTime reached its current
+	// multiple of topology.LookbackDelta, and hadCollision if it did so during the previous multiple.
+	hasCollision  = 1 << 34
+	hadCollision  = 1 << 35
+	firstAgeShift = 36
 )
+
+// extendTo takes the timestamp of a sample of o after its maxTime.
+func (o *ownership) extendTo(timestamp int64) {
+	if timestamp/topology.LookbackDelta != o.maxTime/topology.LookbackDelta {
+		o.fingerprint = o.fingerprint&^(hasCollision|hadCollision) | o.fingerprint&hasCollision<<1
+	}
+	o.maxTime, o.fingerprint = timestamp, o.fingerprint&^hasEnded
+}
+
+// refusesEnding reports whether a sample with EndingTag at timestamp can be of a stream that o has refused.
+func (o ownership) refusesEnding(timestamp int64) bool {
+	return o.fingerprint&(hasCollision|hadCollision) != 0 && timestamp < o.maxTime+topology.LookbackDelta
+}
 
 // setFirstSample takes the MergeTag of a sample that precedes all others of o.
 func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart bool) {
@@ -74,9 +92,17 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 	isOwn := func(span ownership) bool { return uint32(span.fingerprint) == tag.getHash() }
 	mayMoveItsStart := func(span ownership) bool { return isOwn(span) && span.fingerprint&hasFixedStart == 0 }
 	next, startTime := countOwnershipsThrough(spans, timestamp), timestamp-tag.getAge()
+	recordCollision := func() {
+		if recordsStart {
+			spans[next-1].fingerprint |= hasCollision
+		}
+	}
 	switch hasPrevious, hasNext := next > 0, next < len(spans); {
 	case recordsStart && tag == EndingTag:
-		if hasPrevious && timestamp > spans[next-1].maxTime {
+		if hasPrevious && spans[next-1].refusesEnding(timestamp) {
+			recordCollision()
+			return false
+		} else if hasPrevious && timestamp > spans[next-1].maxTime {
 			spans[next-1].fingerprint |= hasEnded
 		}
 	case hasPrevious && isOwn(spans[next-1]):
@@ -85,9 +111,10 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 			own.fingerprint |= hasFixedStart
 		}
 		if timestamp > own.maxTime {
-			own.maxTime, own.fingerprint = timestamp, own.fingerprint&^hasEnded
+			own.extendTo(timestamp)
 		}
 	case hasPrevious && timestamp <= spans[next-1].maxTime:
+		recordCollision()
 		return false
 	case hasNext && isOwn(spans[next]):
 		spans[next].setFirstSample(tag, timestamp, recordsStart)
@@ -95,6 +122,7 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 		return false
 	case hasPrevious && spans[next-1].fingerprint&hasEnded == 0 && timestamp < spans[next-1].maxTime+topology.LookbackDelta &&
 		(startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)):
+		recordCollision()
 		return false // Streams whose start moves with each point must not alternate.
 	default:
 		added.setFirstSample(tag, timestamp, recordsStart)

@@ -100,12 +100,16 @@ func encodeIdentities(spans []ownership, records []delta.Record) []byte {
 }
 
 // RemoveDeltaRecords returns a validated state without the records of the samples from minTime to before endTime.
-func RemoveDeltaRecords(encoded []byte, minTime, endTime int64) []byte {
+// With keepsUnchanged, those that show that no label was changed stay: they have a sender and no origin.
+func RemoveDeltaRecords(encoded []byte, minTime, endTime int64, keepsUnchanged bool) []byte {
 	state, _ := decodeSenderState(encoded)
 	if state.part != Identities {
 		return encoded
 	}
-	return encodeIdentities(state.ownerships, slices.DeleteFunc(state.records, func(record delta.Record) bool { return record.Timestamp >= minTime && record.Timestamp < endTime }))
+	return encodeIdentities(state.ownerships, slices.DeleteFunc(state.records, func(record delta.Record) bool {
+		isUnchanged := record.Sender != 0 && record.Origin == 0
+		return record.Timestamp >= minTime && record.Timestamp < endTime && (!keepsUnchanged || !isUnchanged)
+	}))
 }
 
 func encodeElection(state *pair.SeriesState) []byte {

@@ -3,6 +3,7 @@ package batch
 import (
 	"math"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 
@@ -50,6 +51,8 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 // ResourceHashLabel covers the attributes of an OTLP resource.
 const ResourceHashLabel = "otel_resource_hash"
 
+const podLabel = "k8s_pod_name"
+
 // hashDiscardedByRules returns the Row.DiscardedLabels of a series whose labels have changed from source to result.
 func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, result labels.Labels) uint32 {
 	hash, resourceHash := b.hashDiscardedLabels(sourceKey, series.key), source.Get(ResourceHashLabel)
@@ -59,6 +62,10 @@ func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, resu
 		return 0 // Stored identities omit the labels that are discarded beside a new replica label. They cover the whole source.
 	case resourceHash != "" && resourceHash != result.Get(ResourceHashLabel):
 		hash -= hashDiscardedLabel(ResourceHashLabel, resourceHash) // The resource describes the replica, and can change when that restarts.
+		// instance identifies the producer, so the name of a pod can be that of the replica too.
+		if pod := source.Get(podLabel); pod != "" && pod != result.Get(podLabel) && result.Has(model.InstanceLabel) {
+			hash -= hashDiscardedLabel(podLabel, pod)
+		}
 	}
 	return hash
 }

@@ -48,20 +48,29 @@ func newScope(source pmetric.ScopeMetrics) *scope {
 		s.hash += hashAttribute(name, value)
 	}
 	s.labelBytes = 3*(labelBytes+len(scopeLabelPrefix)) + len(s.Name()) + len(s.Version()) + len(s.schemaURL) + measureAttributes(s.Attributes())
-	s.hasSeveralWriters = s.isCollectorComponent() && slices.Contains(multiWriterComponents, path.Base(s.Name()))
+	s.hasSeveralWriters = isMultiWriterScope(s.Name())
 	return s
 }
 
-// isCollectorComponent reports whether the scope is a part of the OpenTelemetry Collector. Its version
+// HasSeveralWriters returns Delta.HasSeveralWriters of the points of a series that has the label of its scope.
+func HasSeveralWriters(series labels.Labels) bool {
+	return isMultiWriterScope(series.Get(scopeNameLabel))
+}
+
+func isMultiWriterScope(name string) bool {
+	return isCollectorComponent(name) && slices.Contains(multiWriterComponents, path.Base(name))
+}
+
+// isCollectorComponent reports whether the scope name is a part of the OpenTelemetry Collector. Its version
 // is then that of the binary, so no process has two, and an upgrade changes it but not the resources.
-func (s *scope) isCollectorComponent() bool {
-	return strings.HasPrefix(s.Name(), "github.com/open-telemetry/opentelemetry-collector-contrib/") || strings.HasPrefix(s.Name(), "otelcol/")
+func isCollectorComponent(name string) bool {
+	return strings.HasPrefix(name, "github.com/open-telemetry/opentelemetry-collector-contrib/") || strings.HasPrefix(name, "otelcol/")
 }
 
 // addLabels does not depend on the order of the attributes.
 func (s *scope) addLabels(target map[string]string) {
 	target[scopeNameLabel] = s.Name()
-	if !s.isCollectorComponent() {
+	if !isCollectorComponent(s.Name()) {
 		target[scopeVersionLabel], target[scopeSchemaURLLabel] = s.Version(), s.schemaURL
 	}
 	var attributes []labels.Label
