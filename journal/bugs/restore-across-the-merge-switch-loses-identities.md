@@ -8,7 +8,7 @@
 
 **Still open.** Any other record does not show whether its delta has lost a label, so it is still removed. This affects only deltas of the lateness window, and no restore into an empty cluster.
 
-- A live delta with the series, the millisecond and the value of another, restored one is acknowledged and lost (`TestEqualDeltaAfterARestoreAcrossTheMergeSwitchIsLost`). Release 4df59eb saved it.
+- A live delta with the series, the millisecond and the value of another, restored one is acknowledged and lost (`TestEqualDeltaAfterARestoreAcrossTheMergeSwitchIsLost`). Release 4df59eb had its identity. A sum with the value of a restored sum is lost likewise. With another value, the later of the two gets `sample-conflict`, and a restore then exits with `restore-samples-refused`.
 - Merged deltas that the backup has one by one, and the cluster as a sum, count twice (`TestRegroupedResendBeforeARestoreAcrossTheMergeSwitchDoubles`).
 
 Keeping all records doubles every resend of a merged or StatsD delta instead. A full fix, not tried, needs a new format: a write would carry both identities of a changed delta, and a partition would look for the former one among the restored records.
