@@ -43,6 +43,8 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 - An 11-minute-old resend of two deltas of one millisecond that 7a90b46 had saved got `sample-conflict`, in `TestOTLPPointsCountOnceThroughARollingUpgrade` with `-label-switch-delay 11m`. Nothing was lost.
 - A sum of merged exponential histograms can exceed the limit on buckets. A pair's 90,000 merged deltas of one series took 7 s.
 - A move of a rule group sent an end and a start 34 ms apart, in 3 of 36 moves.
+- An import doubled a recorded name that reads another imported recorded name, also on 4df59eb.
+- In a simulation, one shape of producer (all series about 560 s late, every 120 s) keeps the watermark 34 s old for good after one short fault. Release 4df59eb does not.
 - A remote read with only `{__replica__="a"}` returns every series without that label.
 
 ## Changed tests
