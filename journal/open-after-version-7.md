@@ -12,6 +12,18 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | Overload by repeated panels | New queries are [refused after a minute](bugs/lasting-overload-of-repeated-panels.md). The panels' shared scans still run as reserved work, beside writes and rules |
 | Writes starve in a cold start at full size | [Three runs of each release](catch-up-at-full-size.md) found no commit |
 
+## Found last
+
+A model's independent tests showed these on real nodes. No fix was tried, and none has a test yet.
+
+| Trigger and effect | Release 4df59eb | Cause |
+|---|---|---|
+| Hosts have the label `host`, and one of two collectors as `instance`. One host behind each is 200 s late, and `max(load) > 5` pages after 200 s | 1 s | `ReadCertainRows` calls `tryOtherLabels` only for exactly one incomplete instance |
+| One host of 101 is 200 s late, and delays `sum_over_time(count(filter)[10m:15s]) > t` as long | Prompt | `boundWindow` needs all possible points, and still counts as a bound |
+| A gateway has four series with delays of 43 to 87 s. After one restart the watermark still stood at 348 s, in one run. In the simulator it stands for good, in 2 of 2,500 histories | It stood for 249 s; 1 of 2,500 | The gateway keeps a gap open without any fault |
+| One core serves 400 hosts and 3,000 panels with `--summary-memory 1MiB`. In three noisy runs, 378 to 1,499 of 32,000 queries missed | 55 to 629 | Not isolated. The refusal of overloads changed little in one run; the accounting of computed labels (cd3b693) is a candidate |
+| An import has a recorded name that reads another imported one, and its unstored steps get 40 points for 20 | The same | `Uploader.UploadDeferred` sends all recorded names in one round |
+
 ## Open, from reading the code
 
 | Area | Trigger and effect |
@@ -32,18 +44,17 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | Tenants | An edit on a node that is down counts from its restart, and so replaces a later change. After an upgrade from bbeab1f, new nodes can publish a configuration that was revoked before it |
 | Tenants | The prices of `explain` depend on other tenants' imports, deletions and oldest sample |
 | Alerts | If many hosts' series share one `instance`, and one ends without a stale marker, a bounded start can wait for 90 s |
+| Alerts | `listIncompleteGroups` returns no group above its limit, which may make every row certain |
 | Alerts | A source of `--external-label` that restarts without the flag may restart all firing alerts twice |
 | Watermark | Slow uploads that together exceed `--write-memory` abort each other, and count as an overload. A request that times out in steps of under 1 s has no protection, even in an overload |
 
 ## Seen once or in a simulation, and not traced
 
 - Recurring faults stopped the watermark for 3 minutes in one of three histories, and made it 1.5 to 2 minutes old in two of three others, on release 4df59eb.
-- A gateway of four devices keeps a gap open without a fault, and one restart then stops the watermark for good: 2 of 2,500 simulated histories, and 1 on 4df59eb.
 - No simulation restarts a node at cluster version 6, as an upgrade does. With that, 10 tests of the watermark fail, 2 of them by a refusal. Histories with one fault still refuse less than on 4df59eb: 19 against 60 of 1,500.
 - An 11-minute-old resend of two deltas of one millisecond that 7a90b46 had saved got `sample-conflict`, in `TestOTLPPointsCountOnceThroughARollingUpgrade` with `-label-switch-delay 11m`. Nothing was lost.
 - A sum of merged exponential histograms can exceed the limit on buckets. A pair's 90,000 merged deltas of one series took 7 s.
 - A move of a rule group sent an end and a start 34 ms apart, in 3 of 36 moves.
-- An import doubled a recorded name that reads another imported recorded name, also on 4df59eb.
 - In a simulation, one shape of producer (all series about 560 s late, every 120 s) keeps the watermark 34 s old for good after one short fault. Release 4df59eb does not.
 - A remote read with only `{__replica__="a"}` returns every series without that label.
 
