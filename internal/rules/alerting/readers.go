@@ -181,6 +181,7 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 	}
 	if reply.HasHeld && isHeldUnknown && rule.Until == 0 {
 		reply.Held.AddAllAlerts(ruleset.MinTime)
+		reply.Ending.AddAllAlerts(ruleset.MinTime) // A reader that has restarted too knows no previous reply.
 	}
 	reply.Through[rule.RuleID] = written.through
 }

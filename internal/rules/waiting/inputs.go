@@ -118,7 +118,11 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 func (in Inputs) AppendEndingWaits(waits []timeline.Wait, endTime int64) []timeline.Wait {
 	for _, input := range in.inputs {
 		if input.IsAlerts && input.MaxAge > input.WindowAge && endTime != math.MaxInt64 {
-			wait := newSilentWait(endTime+input.MinAge, endTime+input.MaxAge, 0)
+			through := endTime + input.MaxAge
+			if endTime == ruleset.MinTime { // The time of the end is unknown.
+				through = math.MaxInt64
+			}
+			wait := newSilentWait(endTime+input.MinAge, through, 0)
 			wait.NeedsBounds = !input.Keys.Contains(topology.DefaultPartitionLabel)
 			waits = append(waits, wait)
 		}
