@@ -33,8 +33,11 @@ const ClusterVersion6 ClusterVersion = 6
 // ClusterVersion7 adds the command kinds, disk formats and peer calls that name this constant.
 const ClusterVersion7 ClusterVersion = 7
 
+// ClusterVersion8 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion8 ClusterVersion = 8
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "7"
+var maxClusterVersion = "8"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {
