@@ -13,7 +13,7 @@
 Details that the definition forces:
 
 - `absent(x)` takes labels from equality matchers. Under it, the added ones are written as regular expressions and come first, so they neither add a label nor cancel the user's.
-- Several `extra_filters[]` are a union, which one PromQL selector cannot express. Values of one label merge into a regular expression. Otherwise the smallest instant vector that reads the selector is repeated, joined by `or` (`and` for absence). That is impossible for a bare range vector, for `quantile_over_time_by`, and where `or` would confuse two metric names; those are refused.
+- Several `extra_filters[]` are a union, which one PromQL selector cannot express. Values of one label merge into a regular expression. Otherwise the smallest instant vector that reads the selector is repeated, joined by `or` (`and` for absence). That is impossible for a bare range vector, for `quantile_over_time_by`, for `sum` over `sum_over_time`, and where `or` would confuse two metric names; those [read raw samples](bugs/extra-filters-round-twice.md).
 - The filters of the URL and of the body are intersected. Their union would let a client widen the proxy's filter; [VictoriaMetrics had that bug](https://github.com/VictoriaMetrics/VictoriaMetrics/pull/10928).
 - Endpoints refuse the parameters unless they are listed as restrictable, so a new endpoint fails closed.
 

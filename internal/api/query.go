@@ -72,11 +72,8 @@ func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
 }
 
 func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
-	filter, err := parseRestriction(q.engine, e.request)
-	if filter != nil {
-		request.Query, err = q.engine.RestrictQuery(request.Query, filter)
-	}
-	if err != nil {
+	var err error
+	if request.Filter, err = parseRestriction(q.engine, e.request); err != nil {
 		return err
 	}
 	start := time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -50,5 +51,32 @@ func TestRestrictionIsAppliedOrRefused(t *testing.T) {
 			request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		}
 		assert.Contains(t, sendRequest(server, request).Body.String(), test.expected, test.target)
+	}
+}
+
+func TestUnionOfFiltersGivesTheBytesOfTheAdmittedSeries(t *testing.T) {
+	newServer := func(hasOtherSeries bool) *Server {
+		cluster := querytest.NewCluster(t, querytest.Options{})
+		cluster.Append(labels.FromStrings("__name__", "cost", "team", "shop"), querytest.HistoryStart-1000, 0.1)
+		cluster.Append(labels.FromStrings("__name__", "cost", "team", "shop"), querytest.HistoryStart, 0.2)
+		cluster.Append(labels.FromStrings("__name__", "cost", "project", "cart"), querytest.HistoryStart, 0.3)
+		cluster.Append(labels.FromStrings("__name__", "budget", "team", "shop"), querytest.HistoryStart, 5)
+		if hasOtherSeries {
+			cluster.Append(labels.FromStrings("__name__", "cost", "team", "search"), querytest.HistoryStart, 100)
+		}
+		cluster.Publish(querytest.HistoryStart)
+		return newTestServer(cluster.Engines[0], Tokens{})
+	}
+	admitted, all := newServer(false), newServer(true)
+	for text, expected := range map[string]string{
+		`sum(sum_over_time(cost[1m]))`: `"0.6"`, `sum((sum_over_time((cost[1m])))) + count(cost)`: `"2.6"`,
+		`cost[1m]`: `"0.3"`, `{team=~".+"}`: `"5"`, `quantile_over_time_by(1, cost[1m])`: `"0.`,
+	} {
+		parameters := url.Values{"query": {text}}
+		plain := sendRequest(admitted, httptest.NewRequest(http.MethodGet, "/api/v1/query?"+parameters.Encode(), nil)).Body.String()
+		parameters["extra_filters[]"] = []string{`{team="shop"}`, `{project="cart"}`, `budget`}
+		restricted := sendRequest(all, httptest.NewRequest(http.MethodGet, "/api/v1/query?"+parameters.Encode(), nil)).Body.String()
+		assert.Contains(t, plain, expected, text)
+		assert.Equal(t, plain, restricted, text)
 	}
 }

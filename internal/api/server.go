@@ -22,7 +22,6 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/query"
-	"panedb/internal/query/restrict"
 	"panedb/internal/querylog"
 	"panedb/internal/tenant"
 	"panedb/internal/tenant/runtimeconfig"
@@ -33,7 +32,6 @@ type Engine interface {
 	FormatQuery(text string) (string, error)
 	NormalizeQuery(text string) (string, error)
 	ParseSelectors(parameter string, texts []string) ([][]*labels.Matcher, error)
-	RestrictQuery(text string, filter restrict.Filter) (string, error)
 	Instant(context.Context, query.Request) (*query.Result, error)
 	Range(context.Context, query.Request) (*query.Result, error)
 	Series(context.Context, query.MetadataRequest) (*query.MetadataResult, error)

@@ -171,6 +171,9 @@ func NewEngine(config Config) *Engine {
 func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, err error) {
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "instant")
 	defer finish(&err)
+	if e, err = e.applyFilter(&request); err != nil {
+		return nil, err
+	}
 	request.Start, request.End, request.Step = 0, 0, 0
 	if _, err := e.getPlan(request, e.getLevel(request.Query)); err != nil {
 		return nil, err
@@ -205,6 +208,9 @@ func (e *Engine) executeInstant(ctx context.Context, request Request, published 
 func (e *Engine) Range(ctx context.Context, request Request) (result *Result, err error) {
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "range")
 	defer finish(&err)
+	if e, err = e.applyFilter(&request); err != nil {
+		return nil, err
+	}
 	steps, err := e.getRequestedSteps(request)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/query/restrict"
 	"panedb/internal/topology"
 )
 
@@ -31,6 +32,8 @@ type Consistency struct {
 type Request struct {
 	Consistency
 	Query string
+	// Filter restricts every selector of Query, in Engine.Instant and Engine.Range.
+	Filter restrict.Filter
 	// Time is the time of an instant query; nil means the watermark.
 	Time *int64
 	// Start, End and Step define the steps of a range query.

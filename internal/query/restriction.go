@@ -1,6 +1,8 @@
 package query
 
 import (
+	"errors"
+
 	"panedb/internal/compiler"
 	"panedb/internal/query/restrict"
 )
@@ -10,8 +12,22 @@ const restrictionCacheDivisor = 512
 
 type restrictionKey struct{ text, filter string }
 
-// RestrictQuery returns a query that reads only those series of text that filter admits.
-func (e *Engine) RestrictQuery(text string, filter restrict.Filter) (string, error) {
+// applyFilter moves request.Filter into the text of request or, if no text is equivalent, into the returned Engine.
+func (e *Engine) applyFilter(request *Request) (*Engine, error) {
+	filter := request.Filter
+	if len(filter) == 0 {
+		return e, nil
+	}
+	restricted, err := e.restrictQuery(request.Query, filter)
+	if request.Filter = nil; errors.Is(err, restrict.ErrNotExpressible) {
+		return e.root.newUnionEngine(e.listTenants(), filter), nil
+	}
+	request.Query = restricted
+	return e, err
+}
+
+// restrictQuery is restrict.Filter.ApplyToQuery within the limits of a query.
+func (e *Engine) restrictQuery(text string, filter restrict.Filter) (string, error) {
 	key := restrictionKey{text, filter.String()}
 	restricted, found := e.restrictions.Get(key)
 	if found {

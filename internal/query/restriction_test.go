@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/query/restrict"
 )
@@ -38,7 +39,7 @@ func TestRestrictedQueriesAgreeWithPrometheusOverTheAdmittedSeries(t *testing.T)
 		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random, IsComparable: true}
 		for _, selectorTexts := range [][]string{
 			{`{service="api"}`}, {`{instance=~"host-[12]", code!="500"}`}, {`{__name__=~"load|requests_total"}`}, {`{service="api"}`, `{service=~"d."}`},
-			{`{service="api"}`, `{code="200"}`, `{instance="host-1", le!="2"}`},
+			{`{service="api"}`, `{code="200"}`, `{instance="host-1", le!="2"}`}, {`{service="api"}`, `load`},
 		} {
 			selectors, err := cluster.Engines[0].ParseSelectors("extra_filters[]", selectorTexts)
 			require.NoError(t, err)
@@ -48,6 +49,7 @@ func TestRestrictedQueriesAgreeWithPrometheusOverTheAdmittedSeries(t *testing.T)
 				`absent(load{service="web"})`, `absent_over_time((unknown{service="api"}[1m]))`, `absent(orphan)`, `timestamp((load))`, `sum by (code) (rate((requests_total[1m + 1m] offset 1m)))`,
 				`quantile_over_time(scalar(count(load)) / 10, load[2m])`, `predict_linear(load[5m], scalar(count(memory)))`, `quantile(1 / scalar(count(load)), load)`,
 				`count({service=~".+"})`, `sum or offset`, `max_over_time(load[5m:1m] offset 1m)`, `max_over_time(load offset 1m[5m:1m])`, `max_over_time(rate(load[1m])[5m:1m])`,
+				`sum by (service) (sum_over_time(load[2m]))`, `sum(sum_over_time(load[1m])) * absent(load{service="db"})`, `sum(sum_over_time(load[1m])) + sum(rate(requests_total[1m]))`,
 			}
 			for range 150 {
 				texts = append(texts, generator.GenerateQuery(random.IntN(4)))
@@ -55,8 +57,7 @@ func TestRestrictedQueriesAgreeWithPrometheusOverTheAdmittedSeries(t *testing.T)
 			for _, text := range texts {
 				request := generateRequest(random, text, cluster.Epoch().Watermark)
 				expected := reference.Evaluate(t.Context(), request)
-				request.Query, err = cluster.Engines[0].RestrictQuery(text, restrict.NewFilter(selectors))
-				require.NoError(t, err, text)
+				request.Filter = restrict.NewFilter(selectors)
 				result, err := querytest.Run(t.Context(), cluster.Engines[0], request)
 				assert.NoError(t, querytest.CompareAnswer(expected, result, err, 1e-5), "%s as %s", text, describeRequest(request))
 			}
@@ -64,15 +65,11 @@ func TestRestrictedQueriesAgreeWithPrometheusOverTheAdmittedSeries(t *testing.T)
 	})
 }
 
-func TestUnionThatCannotBeAppliedIsRefused(t *testing.T) {
+func TestUnionThatIsTooLargeIsRefused(t *testing.T) {
 	engine := querytest.NewCluster(t, querytest.Options{}).Engines[0]
 	selectors, err := engine.ParseSelectors("extra_filters[]", []string{`{a="1"}`, `load`})
 	require.NoError(t, err)
-	for text, expected := range map[string]error{
-		`load[1m]`: compiler.ErrInvalidQuery, `{b="2"}`: compiler.ErrInvalidQuery, `quantile_over_time_by(0.5, load[1m])`: compiler.ErrInvalidQuery,
-		strings.Repeat("predict_linear(x[1m], scalar(", 60) + "x" + strings.Repeat("))", 60): compiler.ErrQueryTooComplex,
-	} {
-		_, err := engine.RestrictQuery(text, restrict.NewFilter(selectors))
-		require.ErrorIs(t, err, expected, text)
-	}
+	text := strings.Repeat("predict_linear(x[1m], scalar(", 60) + "x" + strings.Repeat("))", 60)
+	_, err = engine.Instant(t.Context(), query.Request{Query: text, Filter: restrict.NewFilter(selectors)})
+	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
 }

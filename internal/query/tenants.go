@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"panedb/internal/matrix"
+	"panedb/internal/query/restrict"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -35,7 +36,12 @@ func (e *Engine) ForContext(ctx context.Context) *Engine {
 	if len(ids) <= 1 {
 		return e.ForTenant(tenant.FromContext(ctx))
 	}
-	union := &tenantUnion{ids: ids}
+	return e.newUnionEngine(ids, nil)
+}
+
+// newUnionEngine returns an Engine that reads those series of the tenants ids that filter admits.
+func (e *Engine) newUnionEngine(ids []tenant.ID, filter restrict.Filter) *Engine {
+	union := &tenantUnion{ids: ids, filter: filter}
 	for _, id := range ids {
 		union.members = append(union.members, e.ForTenant(id))
 	}

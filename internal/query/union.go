@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/matrix"
+	"panedb/internal/query/restrict"
 	"panedb/internal/summary"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -47,12 +48,17 @@ func getStoredName(shown string) string {
 // maxConcurrentMembers bounds the tenants that one read of a union reads at a time.
 const maxConcurrentMembers = 4
 
-// tenantUnion implements Views for a read of several tenants. Every selector is a view, so
-// no summary spans tenants, and the final operators run over raw samples.
+// tenantUnion implements Views for a read of several tenants, or of the union of a filter's selectors. Every
+// selector is a view, so no summary spans tenants, and the final operators run over raw samples.
 type tenantUnion struct {
 	ids     []tenant.ID
 	members []*Engine
+	// filter restricts the samples of queries. It does not apply to unionSummaries, through which a query lists the rules' markers.
+	filter restrict.Filter
 }
+
+// showsTenants reports whether the series have TenantIDLabel.
+func (u *tenantUnion) showsTenants() bool { return len(u.ids) > 1 }
 
 func (u *tenantUnion) IsView([]*labels.Matcher) bool { return true }
 
@@ -97,7 +103,10 @@ func (u *tenantUnion) describeCoverage(ctx context.Context, published topology.P
 }
 
 // translateMatchers returns the matchers for the stored series of member. It reports false if they exclude member.
-func translateMatchers(member *Engine, matchers []*labels.Matcher) (translated []*labels.Matcher, isSelected bool) {
+func (u *tenantUnion) translateMatchers(member *Engine, matchers []*labels.Matcher) (translated []*labels.Matcher, isSelected bool) {
+	if !u.showsTenants() {
+		return matchers, true
+	}
 	for _, matcher := range matchers {
 		if matcher.Name != TenantIDLabel {
 			renamed := *matcher
@@ -115,7 +124,10 @@ func translateMatchers(member *Engine, matchers []*labels.Matcher) (translated [
 
 var hasMetricName = labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "")
 
-func addTenantID(member *Engine, set labels.Labels) labels.Labels {
+func (u *tenantUnion) addTenantID(member *Engine, set labels.Labels) labels.Labels {
+	if !u.showsTenants() {
+		return set
+	}
 	builder := labels.NewBuilder(set)
 	var renamed []labels.Label
 	set.Range(func(label labels.Label) {
@@ -144,7 +156,7 @@ func readMembers[T any](ctx context.Context, u *tenantUnion, selection summary.S
 		part.Tenant, part.MatcherSets = member.config.Tenant, nil
 		part.Limit = 0 // The added label changes the sort order.
 		for _, matchers := range selection.MatcherSets {
-			if translated, isSelected := translateMatchers(member, matchers); isSelected {
+			if translated, isSelected := u.translateMatchers(member, matchers); isSelected {
 				part.MatcherSets = append(part.MatcherSets, translated)
 			}
 		}
@@ -170,7 +182,10 @@ func readMembers[T any](ctx context.Context, u *tenantUnion, selection summary.S
 	return results, nil
 }
 
-func (u *tenantUnion) ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error) {
+func (u *tenantUnion) ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) (_ []summary.Series, err error) {
+	if selection.MatcherSets, err = u.filter.Intersect(selection.MatcherSets); err != nil {
+		return nil, err
+	}
 	measureBytes := func(series summary.Series) int64 {
 		return int64(series.Labels.ByteSize()) + pointBytes*int64(len(series.Timestamps))
 	}
@@ -182,7 +197,7 @@ func (u *tenantUnion) ReadSamples(ctx context.Context, published topology.Publis
 		}
 		samples = slices.Clone(samples)
 		for i := range samples {
-			samples[i].Labels = addTenantID(member, samples[i].Labels)
+			samples[i].Labels = u.addTenantID(member, samples[i].Labels)
 		}
 		return samples, err
 	})
@@ -192,10 +207,16 @@ func (u *tenantUnion) ReadSamples(ctx context.Context, published topology.Publis
 
 // checkCounterInput is Engine.CheckCounterInput for each selected member.
 func (u *tenantUnion) checkCounterInput(ctx context.Context, epoch topology.Epoch, function string, read CopiedSelector) error {
+	selectors, err := u.filter.Intersect(restrict.Filter{read.Matchers})
+	if err != nil {
+		return err
+	}
 	for _, member := range u.members {
-		if matchers, isSelected := translateMatchers(member, read.Matchers); isSelected {
-			if err := member.CheckCounterInput(ctx, epoch, function, CopiedSelector{matchers, read.MinTime, read.MaxTime}); err != nil {
-				return err
+		for _, selector := range selectors {
+			if matchers, isSelected := u.translateMatchers(member, selector); isSelected {
+				if err := member.CheckCounterInput(ctx, epoch, function, CopiedSelector{matchers, read.MinTime, read.MaxTime}); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -214,7 +235,7 @@ func (s unionSummaries) ListSeries(ctx context.Context, epoch topology.Epoch, se
 		stored, err := member.config.Summaries.ListSeries(ctx, epoch, part)
 		series := make([]labels.Labels, len(stored))
 		for i, set := range stored {
-			series[i] = addTenantID(member, set)
+			series[i] = s.union.addTenantID(member, set)
 		}
 		return series, err
 	})

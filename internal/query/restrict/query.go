@@ -2,6 +2,7 @@ package restrict
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +15,10 @@ import (
 	"panedb/internal/compiler"
 )
 
-// ApplyToQuery returns a query in which every selector of text selects only what f admits.
+// ErrNotExpressible reports a query whose restriction to several selectors has no equivalent in PromQL.
+var ErrNotExpressible = errors.New("no query text has the result of the restricted query")
+
+// ApplyToQuery returns a query in which every selector of text selects only what f admits, or ErrNotExpressible.
 // Check untrusted text with compiler.MeasureText first.
 //
 //	before:                    sum(rate(x[5m]))
@@ -58,6 +62,9 @@ func (w *queryWriter) copySource(end posrange.Pos) {
 func (w *queryWriter) writeNode(node parser.Node) {
 	selector := findReadSelector(node)
 	if selector == nil {
+		if len(w.filter) > 1 && sumsWindowSums(node) {
+			w.err = cmp.Or(w.err, ErrNotExpressible)
+		}
 		for _, child := range listChildren(node) {
 			w.writeNode(child)
 		}
@@ -112,22 +119,32 @@ func (w *queryWriter) findSelectorEnd(selector *parser.VectorSelector) posrange.
 		case parser.RIGHT_PAREN:
 			depth--
 		case parser.EOF, parser.ERROR:
-			w.err = cmp.Or(w.err, compiler.ErrInvalidQuery.Errorf("several extra_filters[] with different labels cannot restrict %.100s; send one selector", selector))
+			w.err = cmp.Or(w.err, ErrNotExpressible)
 			return start
 		}
 		end = start + item.Pos + posrange.Pos(len(item.Val))
 	}
 }
 
-// checkUnion refuses a read whose result "or" cannot assemble from those of the filter's selectors.
+// checkUnion fails for a read whose result "or" cannot assemble from those of the filter's selectors.
 func (w *queryWriter) checkUnion(read parser.Node, selector *parser.VectorSelector) error {
 	_, isRangeVector := read.(*parser.MatrixSelector)
 	// "or" takes series that differ only in their name for one.
 	mixesNames := compiler.FindMetricName(selector.LabelMatchers) == "" && slices.ContainsFunc(w.filter, hasNameMatcher)
 	if isRangeVector || mixesNames || isCallOf(read, compiler.PooledQuantileFunction) {
-		return compiler.ErrInvalidQuery.Errorf("several extra_filters[] with different labels cannot restrict %.100s; send one selector", read)
+		return ErrNotExpressible
 	}
 	return nil
+}
+
+// sumsWindowSums reports a sum directly over sum_over_time of a selector. It rounds once, and twice with "or" between them.
+func sumsWindowSums(node parser.Node) bool {
+	aggregation, isAggregation := node.(*parser.AggregateExpr)
+	if !isAggregation || aggregation.Op != parser.SUM {
+		return false
+	}
+	operand := compiler.UnwrapParentheses(aggregation.Expr)
+	return isCallOf(operand, "sum_over_time") && findReadSelector(operand) != nil
 }
 
 // writeRead adds matchers to selector, which read reads.

@@ -1,7 +1,8 @@
 // Package restrict limits a read to some series, for the parameters extra_label and extra_filters[].
 //
 // A restricted read has the answer that it would have if the cluster held no other series. The
-// restriction becomes part of the query's text, so it is in every cache key and peer message.
+// restriction becomes part of the query's text, so it is in every cache key and peer message. Where no text
+// is equivalent, the query engine applies it to its reads of raw samples, and keeps no result.
 package restrict
 
 import (
