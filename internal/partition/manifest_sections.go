@@ -58,7 +58,18 @@ const (
 	// The sections below are those of topology.ClusterVersion7.
 
 	sectionCadences
+
+	// The sections below are those of topology.ClusterVersion8.
+
+	sectionVersion8
 )
+
+// flagSection has no content. It is present if its flag is set.
+type flagSection struct{ isSet *bool }
+
+func (s flagSection) isEmpty() bool        { return !*s.isSet }
+func (s flagSection) encode(*wire.Encoder) {}
+func (s flagSection) decode(*wire.Decoder) { *s.isSet = true }
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
 	return map[sectionID]manifestSection{
@@ -82,6 +93,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionSelections:         selectionSection{&r.selections},
 		sectionUsualDelays:        usualDelaySection{r},
 		sectionCadences:           cadenceSection{r},
+		sectionVersion8:           flagSection{&r.hasVersion8},
 	}
 }
 

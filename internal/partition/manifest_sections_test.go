@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -46,5 +48,18 @@ func TestManifestVersionRisesWithTheFirstCommandOfClusterVersion3(t *testing.T) 
 		snapshot, err := p.local.Checkpoint()()
 		require.NoError(t, err)
 		require.Equal(t, step.expectedVersion, snapshot.Manifest[0])
+	}
+}
+
+func newVersion8PairTest(t *testing.T) *pairTest {
+	p := newPairTest(t)
+	require.Nil(t, applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion8, topology.Epoch{Number: 1}, math.MinInt64, newDefaultRequest(0))))
+	return p
+}
+
+func TestCheckpointKeepsClusterVersion8(t *testing.T) {
+	for p, expected := range map[*pairTest]bool{newVersion6PairTest(t): false, newVersion8PairTest(t): true} {
+		p.restart()
+		require.Equal(t, expected, p.local.hasVersion8)
 	}
 }

@@ -67,8 +67,8 @@ type Replica struct {
 	hasVersion4 bool
 	// hasVersion6 is set once the log has had a barrier of topology.ClusterVersion6. From then on that version's rules apply to every command.
 	hasVersion6 bool
-	// hasVersion7 is the same for topology.ClusterVersion7.
-	hasVersion7 bool
+	// hasVersion7 and hasVersion8 are the same for topology.ClusterVersion7 and topology.ClusterVersion8.
+	hasVersion7, hasVersion8 bool
 
 	// applyMutex is held during Apply.
 	applyMutex     sync.Mutex
