@@ -87,7 +87,8 @@ type size struct {
 
 func (e *estimator) getProfile(target compiler.Summary) *profile {
 	fingerprint := target.Fingerprint()
-	if cached, found := e.profiles.Get(fingerprint); found {
+	// A tenant can choose a text whose fingerprint equals that of another tenant's summary.
+	if cached, found := e.profiles.Get(fingerprint); found && cached.summary.Equal(target) {
 		return cached
 	}
 	p := &profile{summary: target, fingerprint: fingerprint, sourceGrouped: target.GroupBySourceLabels()}

@@ -98,6 +98,13 @@ func TestSizesComeFromTheSample(t *testing.T) {
 	}
 }
 
+func TestProfileOfAnotherSummaryWithTheSameFingerprintIsNotUsed(t *testing.T) {
+	p := newTestPlanner(t)
+	own, other := p.describePanel(`sum(requests)`, topology.PaneWidth).Summary, p.describePanel(`sum(requests{service="1"})`, topology.PaneWidth).Summary
+	p.profiles.Put(own.Fingerprint(), p.getProfile(other), 1)
+	require.Equal(t, own, p.getProfile(own).summary)
+}
+
 func TestTableOfAComputedLabelIsBoundedByItsSource(t *testing.T) {
 	p := newTestPlanner(t)
 	boundBytes := func(text string) int64 {
