@@ -47,6 +47,8 @@ A node that is cut off gets a call, while the others go on taking writes. They l
 arrival time of every sample. That attempt has no effect, and its reply gives the `end` for a repetition. A partition detects the case
 from its clock, and applies that bound itself. The same holds for a partition that takes writes while it is cut off from the coordinator.
 
+That claim was too strong: only late samples need an arrival time. From cluster version 8 on, [each partition lists them](bugs/repeated-deletion-removes-late-samples.md).
+
 ## Costs
 
 None of these was measured. A direct deletion takes three commits of the metadata and two more epochs. A call that misses a partition replies after 15 s instead of 8.

@@ -22,6 +22,8 @@ type Access struct {
 	role            role
 	scope           scope
 	isConfiguration bool
+	// seesFailures passes the 503 of an unconfirmed tenant to the handler, as the result of tenant.ConfirmAccess.
+	seesFailures bool
 }
 
 // role names a token of Tokens. The admin token has every role.
@@ -52,6 +54,8 @@ var (
 	// Read, Write and TenantAdmin serve one tenant. MultiRead also serves several, as "a|b".
 	Read, MultiRead    = Access{role: readRole, scope: tenantScope}, Access{role: readRole, scope: multiTenantScope}
 	Write, TenantAdmin = Access{role: writeRole, scope: tenantScope}, Access{role: adminRole, scope: tenantScope}
+	// tenantDeletion is TenantAdmin for a call whose repetition depends on the time of a failed attempt.
+	tenantDeletion = Access{role: adminRole, scope: tenantScope, seesFailures: true}
 	// Configure changes the rules of one tenant, with the token of Write, or the admin token for tenant.Anonymous.
 	// ReadConfiguration takes that token or the one of Read, since the tools that change rules read them first.
 	Configure         = Access{role: writeRole, scope: tenantScope, isConfiguration: true}
@@ -82,20 +86,22 @@ var (
 )
 
 // parseTenants returns the tenants that the header of r names, or nil if it is absent or ignored.
+// If the node cannot confirm whether it applies, they follow from what the node last knew, and come with that error.
 func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, error) {
 	values := r.Header[tenantHeaderKey]
 	tenants := s.getTenants()
 	if len(values) == 0 || !access.IsTenantScoped() && access != ClusterRead || tenants == nil {
 		return nil, nil
 	}
-	if isEnabled, err := tenants.IsEnabled(r.Context()); !isEnabled || err != nil {
-		return nil, err
+	isEnabled, unconfirmedErr := tenants.IsEnabled(r.Context())
+	if !isEnabled || unconfirmedErr != nil && !access.seesFailures {
+		return nil, unconfirmedErr
 	}
 	// A proxy that appends its header must not lose to that of its client.
 	if slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
 		return nil, errInvalidTenant.Errorf("the header %s occurs %d times, with different values", tenant.Header, len(values))
 	} else if values[0] == "" {
-		return nil, nil
+		return nil, unconfirmedErr
 	}
 	ids, err := tenant.ParseList(values[0])
 	if err != nil {
@@ -103,14 +109,14 @@ func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, erro
 	} else if len(ids) > 1 && access.scope == tenantScope {
 		return nil, errInvalidTenant.Errorf("the header %s names %d tenants, and %s takes one", tenant.Header, len(ids), r.URL.Path)
 	}
-	return ids, nil
+	return ids, unconfirmedErr
 }
 
 // authorize returns the tenants that r names, if it may use a route for them. For Write, the handler must also call tenant.ConfirmAccess.
 func (s *Server) authorize(access Access, r *http.Request) ([]tenant.ID, error) {
 	ids, headerErr := s.parseTenants(access, r)
 	if _, kind := errid.From(headerErr); headerErr != nil && kind != errid.Invalid {
-		return nil, headerErr
+		return ids, headerErr
 	} else if headerErr != nil {
 		return nil, cmp.Or(s.checkClusterTokens(access, r), headerErr)
 	}

@@ -15,11 +15,12 @@ const DeletionPath = "/api/v1/admin/tsdb/delete_series"
 
 // HandleDeletion adds Prometheus's delete_series and clean_tombstones. The second does
 // nothing, because compaction removes deleted samples by itself. An error of deleteSeries is replaced by the result of fallback.
+// deleteSeries must call tenant.ConfirmAccess before it has any effect.
 func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error,
 	fallback func(*http.Request, error) error,
 ) {
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
-		s.handleForm(TenantAdmin, method+" "+DeletionPath, func(e exchange) error {
+		s.handleForm(tenantDeletion, method+" "+DeletionPath, func(e exchange) error {
 			p := parameters{form: e.request.Form}
 			matcherSets, start, end := p.requireSelectors(s.getEngine(e.request.Context())), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
 			if end < start {

@@ -148,6 +148,8 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 		tenants, err := s.authorize(access, r)
 		if access == ReadConfiguration && errors.Is(err, errUnauthorized) {
 			tenants, err = s.authorize(Configure, r)
+		} else if failure := err; access.seesFailures && isUnavailable(failure) && s.HasAdminToken(r) {
+			r, err = r.WithContext(tenant.WithConfirmation(r.Context(), func() error { return failure })), nil
 		}
 		if err != nil {
 			// TokenHeader overrides basic authentication, and a browser would hide the response behind its login dialog.
@@ -187,8 +189,15 @@ func (s *Server) isFault(r *http.Request, err error) bool {
 	if errors.Is(err, errTokenReplaced) {
 		return s.tokens.Write != nil && s.tokens.Write.HasChangedWithin(tokenChangePeriod)
 	}
+	return isUnavailable(err) && s.checkClusterTokens(Write, r) == nil
+}
+
+func isUnavailable(err error) bool {
+	if err == nil {
+		return false
+	}
 	_, kind := errid.From(err)
-	return kind == errid.Unavailable && s.checkClusterTokens(Write, r) == nil
+	return kind == errid.Unavailable
 }
 
 // HandleData serves the result of getData as the `data` of a Prometheus API

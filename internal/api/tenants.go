@@ -25,7 +25,7 @@ const TenantPath = "/api/v1/status/tenant"
 
 // Tenants is the part of tenancy.Service that a Server uses.
 type Tenants interface {
-	// IsEnabled reports whether tenant.Header applies.
+	// IsEnabled reports whether tenant.Header applies. With an error, that is what the node last knew.
 	IsEnabled(context.Context) (bool, error)
 	// ConfirmConfig returns once GetConfig is as new as the last reload. RefreshConfig also covers a change without one, and always asks the coordinator.
 	ConfirmConfig(context.Context) error

@@ -116,8 +116,9 @@ func TestPendingDeletionKeepsTheMarkersThatItDoesNotName(t *testing.T) {
 	selected := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
 	require.NoError(t, node.service.BeginDeletion(t.Context(), 1, math.MaxInt64, selected, math.MinInt64, math.MaxInt64))
 	requireDeltaMarkers(t, cluster, delta)
-	require.NoError(t, node.service.BeginDeletions(t.Context(), []TenantDeletion{{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
+	_, err := node.service.BeginDeletions(t.Context(), []TenantDeletion{{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
 		ID: 2, CalledAt: time.Now().UnixMilli(), MatcherSets: selected, MinTime: math.MinInt64, MaxTime: math.MaxInt64, PendingFrom: math.MaxInt64,
-	}}}))
+	}}})
+	require.NoError(t, err)
 	requireDeltaMarkers(t, cluster, delta)
 }

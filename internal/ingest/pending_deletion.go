@@ -33,13 +33,31 @@ func qualifySelection(id tenant.ID, matcherSets [][]*labels.Matcher) [][]*labels
 	return id.QualifyMatchers(excludeDeltaMarkers(matcherSets))
 }
 
-// BeginDeletions returns once every partition has applied partition.EncodeDeletionBatch. It needs topology.ClusterVersion6.
-func (s *Service) BeginDeletions(ctx context.Context, deletions []TenantDeletion) error {
+// BeginDeletions returns once every partition has applied partition.EncodeDeletionBatch. partialIDs holds those that
+// a partition has applied only in part; see selection.ArrivalLog.IsPartial. It needs topology.ClusterVersion6.
+func (s *Service) BeginDeletions(ctx context.Context, deletions []TenantDeletion) (partialIDs []uint64, _ error) {
 	qualified := make([]selection.Deletion, len(deletions))
 	for index, deletion := range deletions {
 		qualified[index] = deletion.QualifyMatchers()
 	}
-	return s.broadcastCommand(ctx, partition.EncodeDeletionBatch(qualified))
+	request, err := s.startRequest()
+	if err != nil {
+		return nil, err
+	}
+	defer request.release()
+	shares, command := make([]share, len(request.cluster.Partitions)), partition.EncodeDeletionBatch(qualified)
+	for id := range shares {
+		shares[id] = share{partition: topology.PartitionID(id), command: command, registrationCount: len(deletions)}
+	}
+	if err := request.deliverShares(ctx, shares, s.config.Limits.Timeout); err != nil {
+		return nil, err
+	}
+	for id := range shares {
+		for _, index := range shares[id].reply.indexes {
+			partialIDs = append(partialIDs, deletions[index].ID)
+		}
+	}
+	return partialIDs, nil
 }
 
 // capacityCheckTimeout bounds the wait for a partition that does not answer AdmitDeletion.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/partition"
@@ -30,10 +31,11 @@ func TestLeadersCreateASavepointBeforeTheFirstWriteAfterAGap(t *testing.T) {
 	elapsed.Store(60_000)
 	later, expected := newFleetScrape(6, 0, 1)
 	requireReply(t, cluster.nodes[1].writeSeries(later...), http.StatusNoContent, 6, 0)
-	require.NoError(t, cluster.nodes[2].service.BeginDeletions(t.Context(), []TenantDeletion{{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
+	_, err := cluster.nodes[2].service.BeginDeletions(t.Context(), []TenantDeletion{{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
 		ID: 1, CalledAt: testNow + 20_000, IsDirect: true, MinTime: math.MinInt64, MaxTime: math.MaxInt64,
 		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, "instance", "")}},
-	}}}))
+	}}})
+	require.NoError(t, err)
 	require.ElementsMatch(t, expected, cluster.readSamples())
 }
 
@@ -59,5 +61,31 @@ func TestDeletionIsNotAdmittedByAPartitionWithTooMany(t *testing.T) {
 	for _, node := range cluster.nodes {
 		node.service.config.Limits.Timeout = 0
 		require.ErrorContains(t, node.service.AdmitDeletion(t.Context()), "too many deletions")
+	}
+}
+
+func TestPartialDeletionIsReportedThroughAnyNode(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 1, limits: Limits{Timeout: waitTimeout}})
+	barrier := partition.EncodeEpochBarrier(topology.ClusterVersion8, topology.Epoch{Number: 1000}, math.MinInt64, watermark.Request{Clock: testNow - 80_000, Lateness: topology.MaxLateness})
+	require.NoError(t, cluster.nodes[0].service.broadcastCommand(t.Context(), barrier))
+	for clock := testNow - 80_000; clock <= testNow; clock += 10_000 { // No savepoint follows the call.
+		require.NoError(t, cluster.nodes[0].service.broadcastCommand(t.Context(), partition.EncodeClock(clock, false)))
+	}
+	late := newSeries(-120_000, 1, "__name__", "m")
+	for index := range int64(10_000) {
+		late.Samples = append(late.Samples, prompb.Sample{Timestamp: testNow - 119_999 + index})
+	}
+	requireReply(t, cluster.nodes[0].writeSeries(late), http.StatusNoContent, 10_001, 0)
+	var deletions []TenantDeletion
+	for index, name := range []string{"other", "m"} {
+		deletions = append(deletions, TenantDeletion{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
+			ID: uint64(index) + 1, CalledAt: testNow - 60_000, IsDirect: true, MinTime: math.MinInt64, MaxTime: math.MaxInt64,
+			MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}},
+		}})
+	}
+	for _, node := range cluster.nodes {
+		partialIDs, err := node.service.BeginDeletions(t.Context(), deletions)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2}, partialIDs)
 	}
 }

@@ -35,7 +35,7 @@ type share struct {
 	class      shareClass
 	// members is set instead of the fields above in a share that a delivery sends.
 	members []member
-	// registrationCount is that of a command of partition.EncodeRegistrations.
+	// registrationCount is the length of the list of partition.EncodeRegistrations or partition.EncodeDeletionBatch.
 	registrationCount int
 }
 

@@ -122,7 +122,9 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	case kindDeletionBegin:
 		r.applyDeletionBegin(decoder)
 	case kindDeletionBatch:
-		r.applyDeletionBatch(decoder)
+		if partialIndexes := r.applyDeletionBatch(decoder); len(partialIndexes) > 0 {
+			results[0] = partialIndexes
+		}
 	case kindClock:
 		r.applyClock(decoder)
 	case kindDeletionFinish:

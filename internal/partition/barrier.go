@@ -74,6 +74,9 @@ func (r *Replica) applyBarrier(applied barrier) {
 		r.hasVersion6 = true
 		r.pairs.EnableVersion6()
 	}
+	if r.hasVersion8 {
+		r.selections.Arrivals.Enable()
+	}
 	if r.hasVersion6 {
 		r.selections.ApplyBarrier(applied.request.Clock)
 	}

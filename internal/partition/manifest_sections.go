@@ -62,6 +62,7 @@ const (
 	// The sections below are those of topology.ClusterVersion8.
 
 	sectionVersion8
+	sectionArrivals
 )
 
 // flagSection has no content. It is present if its flag is set.
@@ -94,6 +95,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionUsualDelays:        usualDelaySection{r},
 		sectionCadences:           cadenceSection{r},
 		sectionVersion8:           flagSection{&r.hasVersion8},
+		sectionArrivals:           arrivalSection{&r.selections.Arrivals},
 	}
 }
 

@@ -19,6 +19,7 @@ func (c *memoryCharge) setSize(account *budget.Account, sizeBytes int) {
 func (r *Replica) chargeMemory() {
 	r.deltaCharge.setSize(r.set.deltaMemory, r.deltas.GetSizeBytes())
 	r.metadataCharge.setSize(r.set.metadataMemory, r.metadata.otherBytes)
+	r.arrivalCharge.setSize(r.set.arrivalMemory, r.selections.Arrivals.GetSizeBytes())
 	r.heldCharge.setSize(r.set.heldMemory, r.pairs.GetHeldBytes())
 	r.instrumentCharge.setSize(r.set.instrumentMemory, r.instruments.getSizeBytes()+r.senderStreams.getSizeBytes()+r.expiredDeltas.GetSizeBytes())
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/partition/selection"
 )
 
 func (p *pairTest) deleteSeries(seriesNumber int64) {
@@ -100,4 +102,17 @@ func TestUnrelatedDeletionAddsNoStaleMarker(t *testing.T) {
 	p.send(0, newMarker(2, 49_000)...)
 	_, markers := p.finishSeries()
 	require.Equal(t, []int64{60_000}, listOffsets(markers))
+}
+
+func TestRestoredDeletionKeepsTheHeldValueOfAStandby(t *testing.T) {
+	for isRestored, expectedCount := range map[bool]int{false: 0, true: 1} {
+		p := newVersion8PairTest(t)
+		p.seriesNumber = 1
+		p.send(0, delivery{sender: 1, offset: 15_000}, delivery{sender: 1, offset: 30_000})
+		p.send(0, delivery{sender: 2, offset: 43_000})
+		require.Len(t, p.local.pairs.ListHeldValues(), 1)
+		deletion := selection.Deletion{ID: 1, CalledAt: startTime, MatcherSets: allSeries, MinTime: math.MinInt64, MaxTime: math.MaxInt64, IsRestored: isRestored}
+		require.Nil(t, applyCommand(p.local, EncodeDeletionBatch([]selection.Deletion{deletion})))
+		require.Len(t, p.local.pairs.ListHeldValues(), expectedCount)
+	}
 }

@@ -52,7 +52,7 @@ type Replica struct {
 	expiredDeltas                             delta.ExpiredSet
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	deltaUsage                                tenantUsage
-	metadataCharge                            memoryCharge
+	metadataCharge, arrivalCharge             memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments   instrumentTable
 	senderStreams senderStreams
@@ -188,6 +188,7 @@ func (r *Replica) Close() error {
 	r.deltaCharge.setSize(r.set.deltaMemory, 0)
 	r.recountDeltaTenants(new(delta.Table).IterateSizes)
 	r.metadataCharge.setSize(r.set.metadataMemory, 0)
+	r.arrivalCharge.setSize(r.set.arrivalMemory, 0)
 	r.heldCharge.setSize(r.set.heldMemory, 0)
 	r.instrumentCharge.setSize(r.set.instrumentMemory, 0)
 	r.publishState(r.LastBarrier(), r.newClosedError())

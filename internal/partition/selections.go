@@ -14,6 +14,7 @@ import (
 
 // EncodeDeletionBatch returns the command that begins those of deletions, which ascend by ID, that have not begun yet.
 // A partition ignores any lower ID afterwards, so it must have every deletion that some partition may have missed.
+// Its result is nil, or the DeniedIndexes of those of selection.ArrivalLog.IsPartial.
 func EncodeDeletionBatch(deletions []selection.Deletion) []byte {
 	encoder := appendCommandHeader(nil, kindDeletionBatch)
 	wire.EncodeList(encoder, deletions, selection.EncodeDeletion)
@@ -37,15 +38,20 @@ func (r *Replica) applyClock(decoder *wire.Decoder) {
 	}
 }
 
-func (r *Replica) applyDeletionBatch(decoder *wire.Decoder) {
+func (r *Replica) applyDeletionBatch(decoder *wire.Decoder) (partialIndexes DeniedIndexes) {
 	deletions := wire.DecodeList(decoder, selection.DecodeDeletion)
 	if decoder.Finish() != nil {
-		return
+		return nil
 	}
-	for _, deletion := range deletions {
+	for index, deletion := range deletions {
 		selected, isNew := r.selections.BeginDeletion(deletion, r.GetOldestAcceptedTime())
+		if r.selections.Arrivals.IsPartial(deletion.ID) {
+			partialIndexes = append(partialIndexes, index)
+		}
 		if len(selected.IDs) > 0 {
-			r.pairs.DeleteHeldValues(selected.IDs, selected.MinTime, selected.MaxTime)
+			if !deletion.IsRestored || !r.hasVersion8 { // The source has dropped the held values that a restored deletion selects.
+				r.pairs.DeleteHeldValues(selected.IDs, selected.MinTime, selected.MaxTime)
+			}
 			if maxTime := min(selected.MaxTime, deletion.PendingFrom-1); selected.MinTime <= maxTime {
 				r.observeDeletion(selected.IDs, maxTime)
 			}
@@ -54,6 +60,7 @@ func (r *Replica) applyDeletionBatch(decoder *wire.Decoder) {
 			r.applyWriteFence(decoder)
 		}
 	}
+	return partialIndexes
 }
 
 // keepWrittenSamples follows the appending of write. One that has store.Imported without FromArchive restores the samples of a client. It needs
@@ -75,3 +82,10 @@ type selectionSection struct{ tracker *selection.Tracker }
 func (s selectionSection) isEmpty() bool                { return s.tracker.IsEmpty() }
 func (s selectionSection) encode(encoder *wire.Encoder) { s.tracker.Encode(encoder) }
 func (s selectionSection) decode(decoder *wire.Decoder) { s.tracker.Decode(decoder) }
+
+// arrivalSection is present in every checkpoint of a replica whose log has had a barrier of topology.ClusterVersion8.
+type arrivalSection struct{ log *selection.ArrivalLog }
+
+func (s arrivalSection) isEmpty() bool                { return !s.log.IsEnabled() }
+func (s arrivalSection) encode(encoder *wire.Encoder) { s.log.Encode(encoder) }
+func (s arrivalSection) decode(decoder *wire.Decoder) { s.log.Decode(decoder) }

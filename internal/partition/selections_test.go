@@ -23,11 +23,20 @@ type selectionTest struct {
 	*testing.T
 	*Replica
 	directory string
+	// version is that of the barriers.
+	version topology.ClusterVersion
 }
 
 func newSelectionTest(t *testing.T) *selectionTest {
 	directory := t.TempDir()
-	return &selectionTest{t, openTestReplica(t, directory, nil), directory}
+	return &selectionTest{t, openTestReplica(t, directory, nil), directory, topology.ClusterVersion6}
+}
+
+func newVersion8SelectionTest(t *testing.T) *selectionTest {
+	s := newSelectionTest(t)
+	s.version = topology.ClusterVersion8
+	s.listSamples(0)
+	return s
 }
 
 // writeSamples proposes them as a leader does.
@@ -46,15 +55,19 @@ func (s *selectionTest) reopenReplica() {
 }
 
 func (s *selectionTest) beginDeletion(deletion selection.Deletion) {
+	require.Nil(s.T, s.applyDeletion(deletion))
+}
+
+func (s *selectionTest) applyDeletion(deletion selection.Deletion) (result any) {
 	deletion.ID, deletion.MatcherSets, deletion.MinTime, deletion.MaxTime = 7, allSeries, math.MinInt64, math.MaxInt64
 	deletion.CalledAt += startTime
-	require.Nil(s.T, applyCommand(s.Replica, EncodeDeletionBatch([]selection.Deletion{deletion})))
+	return applyCommand(s.Replica, EncodeDeletionBatch([]selection.Deletion{deletion}))
 }
 
 // listSamples returns those at a barrier with the clock now.
 func (s *selectionTest) listSamples(now int64) []testSample {
 	epoch := topology.Epoch{Number: s.LastBarrier().Number + 1, Watermark: startTime + 100_000}
-	require.Nil(s.T, applyCommand(s.Replica, EncodeEpochBarrier(topology.ClusterVersion6, epoch, math.MinInt64, watermark.Request{Clock: startTime + now, Lateness: topology.MaxLateness})))
+	require.Nil(s.T, applyCommand(s.Replica, EncodeEpochBarrier(s.version, epoch, math.MinInt64, watermark.Request{Clock: startTime + now, Lateness: topology.MaxLateness})))
 	return readSamples(s.T, s.Replica, epoch)
 }
 
@@ -102,6 +115,77 @@ func TestPartitionThatWasCutOffFromACallKeepsTheNewerSamples(t *testing.T) {
 	}
 	s.beginDeletion(selection.Deletion{CalledAt: 10_000, IsDirect: true})
 	require.Equal(t, []testSample{{"a", 16_001, 1}, {"a", 24_001, 1}, {"a", 32_001, 1}}, s.listSamples(40_000))
+}
+
+// writeWhileCutOff writes the series "a" every 8 s, so that no savepoint follows a call at 10 s, and then writes lateSamples.
+func (s *selectionTest) writeWhileCutOff(lateSamples ...testSample) {
+	for now := int64(1); now < 40_000; now += 8_000 {
+		s.writeSamples(now, testSample{"a", now, 1})
+	}
+	s.writeSamples(40_000, lateSamples...)
+}
+
+func TestPartitionThatWasCutOffFromACallKeepsTheLateAndResentSamples(t *testing.T) {
+	for _, isDirect := range []bool{false, true} {
+		for _, hasLateSavepoint := range []bool{false, true} {
+			s := newVersion8SelectionTest(t)
+			s.writeSamples(0, testSample{"a", -60_000, 1}, testSample{"b", -50_000, 1})
+			s.writeWhileCutOff(testSample{"a", -30_000, 1}, testSample{"a", 1, 1}, testSample{"a", 8_001, 2}, testSample{"b", -30_000, 1}) // The third is a conflict.
+			if hasLateSavepoint {
+				s.writeSamples(60_000, testSample{"b", -50_000, 1})
+			} else {
+				s.writeSamples(41_000, testSample{"b", -50_000, 1})
+			}
+			s.reopenReplica()
+			s.beginDeletion(selection.Deletion{CalledAt: 10_000, PendingFrom: startTime, IsDirect: isDirect})
+			s.reopenReplica()
+			require.Nil(t, applyCommand(s.Replica, EncodeDeletionFinish(7, nil, 0, 0)))
+			require.Equal(t, []testSample{
+				{"a", -30_000, 1}, {"a", 1, 1}, {"a", 16_001, 1}, {"a", 24_001, 1}, {"a", 32_001, 1}, {"b", -50_000, 1}, {"b", -30_000, 1},
+			}, s.listSamples(61_000))
+		}
+	}
+}
+
+func TestDeletionIsPartialIfLaterArrivalsAreEvicted(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		s, lateSamples := newVersion8SelectionTest(t), make([]testSample, map[bool]int{false: 10_000, true: 1}[isExpired])
+		for index := range lateSamples {
+			lateSamples[index] = testSample{"b", int64(index) + 2, 1}
+		}
+		s.writeWhileCutOff(lateSamples...)
+		now := int64(40_000)
+		for ; isExpired && now < 30*60_000; now += 10_000 {
+			s.listSamples(now)
+		}
+		for range 2 { // The reply to the first command can be lost.
+			s.reopenReplica()
+			require.Equal(t, DeniedIndexes{0}, s.applyDeletion(selection.Deletion{CalledAt: 10_000, IsDirect: true}))
+		}
+		require.Equal(t, append([]testSample{{"a", 8_001, 1}, {"a", 16_001, 1}, {"a", 24_001, 1}, {"a", 32_001, 1}}, lateSamples...), s.listSamples(now))
+	}
+}
+
+func TestHistoryFromBeforeACallDoesNotMakeItsDeletionPartial(t *testing.T) {
+	s, history := newVersion8SelectionTest(t), make([]testSample, 20_000)
+	for index := range history {
+		history[index] = testSample{"b", int64(index) - 100_000, 1}
+	}
+	s.writeSamples(0, history...)
+	s.writeWhileCutOff(testSample{"b", 2, 1})
+	s.beginDeletion(selection.Deletion{CalledAt: 10_000, IsDirect: true})
+	require.ElementsMatch(t, []testSample{{"a", 16_001, 1}, {"a", 24_001, 1}, {"a", 32_001, 1}, {"b", 2, 1}}, s.listSamples(41_000))
+	require.Equal(t, int64(s.selections.Arrivals.GetSizeBytes()), s.set.arrivalMemory.GetUsedBytes())
+	require.Less(t, s.set.arrivalMemory.GetUsedBytes(), int64(400<<10))
+}
+
+func TestArrivalsAtALeaderWithAFastClockPrecedeALaterCall(t *testing.T) {
+	s := newVersion8SelectionTest(t)
+	s.writeSamples(600_000, testSample{"b", 2, 1})
+	s.listSamples(0)
+	s.writeWhileCutOff()
+	s.beginDeletion(selection.Deletion{CalledAt: 10_000, IsDirect: true})
+	require.Equal(t, []testSample{{"a", 16_001, 1}, {"a", 24_001, 1}, {"a", 32_001, 1}}, s.listSamples(41_000))
 }
 
 func TestPendingDeletionSparesResentSamples(t *testing.T) {

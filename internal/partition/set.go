@@ -64,7 +64,7 @@ type Set struct {
 	watchList                                 atomic.Pointer[topology.WatchList]
 	refusals                                  watermark.RefusalLog
 	deltaMemory, heldMemory, instrumentMemory *budget.Account
-	metadataMemory                            *budget.Account
+	metadataMemory, arrivalMemory             *budget.Account
 	deltaUsage                                tenantUsage
 
 	mutex    sync.RWMutex
@@ -81,6 +81,7 @@ func NewSet(config Config) *Set {
 	s.deltaMemory = config.Memory.NewAccount("delta-identities", budget.ClassWrite)
 	s.instrumentMemory = config.Memory.NewAccount("otlp-instruments", budget.ClassWrite)
 	s.metadataMemory = config.Memory.NewAccount("tenant-metadata", budget.ClassWrite)
+	s.arrivalMemory = config.Memory.NewAccount("late-arrivals", budget.ClassWrite)
 	s.heldMemory = config.Memory.NewAccount("standby-histograms", budget.ClassWrite)
 	addGauge := func(name, help string, getValue func(store.Stats) int64) {
 		promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},

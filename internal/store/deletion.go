@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -26,7 +27,7 @@ type SampleRange struct {
 	MinTime, MaxTime int64
 	// Savepoint, unless it is 0, excludes the samples that were appended, or passed to KeepSamples, after it.
 	Savepoint Savepoint
-	// Kept excludes samples if Savepoint is 0.
+	// Kept excludes samples.
 	Kept SampleSet
 }
 
@@ -35,7 +36,10 @@ func (s *Store) newTombstone(selection SampleRange) source.Deletion {
 	created := source.Deletion{IDs: selection.IDs, MinTime: selection.MinTime, MaxTime: selection.MaxTime, Kept: selection.Kept}
 	if index := slices.IndexFunc(s.writer.view.deletions, selection.Savepoint.matches); index >= 0 {
 		saved := s.writer.view.deletions[index]
-		created.IDs, created.SelectedAt, created.Kept = runs.Intersect(created.IDs, saved.IDs), saved.SelectedAt, saved.Kept
+		created.IDs, created.SelectedAt, created.Kept = runs.Intersect(created.IDs, saved.IDs), saved.SelectedAt, maps.Clone(saved.Kept)
+		for timestamp, ids := range selection.Kept {
+			created.Kept[timestamp] = runs.Unite([]runs.List{created.Kept[timestamp], ids})
+		}
 	}
 	return created
 }

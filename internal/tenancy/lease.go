@@ -131,10 +131,9 @@ func (s *Service) IsEnabled(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	if err := s.RefreshConfig(ctx); err != nil || !s.getState().isEnabled {
-		return false, err
+		return s.getState().isEnabled, err
 	}
-	err := s.confirmEnabled(ctx)
-	return err == nil, err
+	return true, s.confirmEnabled(ctx)
 }
 
 // confirmEnabled requires enabledDocument. It returns once every read of the epoch includes that.

@@ -9,8 +9,8 @@
 - **Not built:** refusing the senders' samples until the deletion has begun. It needs new replicated state, and an abandoned restore would block senders.
 - **Test:** `TestRestoredDeletionKeepsTheLateSamplesOfSenders`.
 - **Cost (not measured):** the command needs temporary files for the selected samples, and 8 bytes of memory for each sample of the deletion. A write adds a tombstone for each distinct range of a series' consecutive replaced samples, so usually one for each producer. One for each timestamp would make a large fleet's apply quadratic. After an interruption the deletion stays pending until the restore runs again.
-- **Still inexact (from the code; no test):**
-  - A call with `immediate=true` before the confirmation removes the senders' samples too. They were saved before that call, which selects them.
-  - The beginning drops the held values of a pair's standby in its range. Those were reported as deduplicated, so it costs a longer gap at a takeover.
+- **Two more forms,** from a model's reading of the code:
+  - An equal call with `immediate=true` before the confirmation removed the senders' samples too. It now waits for the restore, and its reply says so. A call with other parameters is a new deletion, as before. `TestImmediateCallDoesNotEndAnUnconfirmedDeletion` shows it.
+  - The beginning dropped the held values of a pair's standby in its range, which lengthened the gap at a takeover. The source has dropped those that the deletion means, so from cluster version 8 on a restored one drops none. `TestRestoredDeletionKeepsTheHeldValueOfAStandby` shows it.
 
 Before cluster version 5, or with an older command, nothing was written again. Such a restore is now refused, by the command before its first write and by the node. `TestPendingDeletionIsRestoredOnlyWhereItCanBeConfirmed` shows it.

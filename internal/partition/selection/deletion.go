@@ -57,7 +57,7 @@ func (t *Tracker) BeginDeletion(deletion Deletion, settledTime int64) (selected 
 	savepointID, isExact := t.findSavepoint(deletion.CalledAt)
 	selected = store.SampleRange{IDs: t.Store.MatchSeries(deletion.MatcherSets), MinTime: deletion.MinTime, MaxTime: deletion.MaxTime, Savepoint: savepointID}
 	if !isExact {
-		selected.MaxTime = min(selected.MaxTime, deletion.CalledAt+MaxClockSkew)
+		t.excludeLaterSamples(deletion, &selected)
 	}
 	removed, pending := selected, selected
 	if !deletion.IsDirect {
@@ -77,6 +77,22 @@ func (t *Tracker) BeginDeletion(deletion Deletion, settledTime int64) (selected 
 		}
 	}
 	return selected, true
+}
+
+// excludeLaterSamples narrows a selection at a point of the log that can follow writes from after the first reply of deletion.
+func (t *Tracker) excludeLaterSamples(deletion Deletion, selected *store.SampleRange) {
+	selected.MaxTime = min(selected.MaxTime, deletion.CalledAt+MaxClockSkew)
+	later, minUnknownTime := t.Arrivals.findLaterSamples(*selected, deletion.CalledAt+SavepointDelay)
+	if selected.Kept = later; minUnknownTime > selected.MaxTime {
+		return
+	}
+	for id := range selected.IDs.All {
+		if t.Store.HasSample(id, max(minUnknownTime, selected.MinTime), selected.MaxTime) {
+			t.Arrivals.addPartialID(deletion.ID)
+			selected.MaxTime = minUnknownTime - 1
+			return
+		}
+	}
 }
 
 // FinishDeletion removes the samples of a pending deletion, and those of points that no client has written since

@@ -12,8 +12,9 @@
 //	  |-----------|-----------------|-----------------|--------------------->
 //	              a savepoint from here on is used    the earliest reply of a call that some partition has missed
 //
-// A partition that has taken writes after that reply, with no savepoint, was cut off from the caller
-// and cannot order the two. It keeps the samples whose timestamps are after the call.
+// A partition that has taken writes after that reply, with no savepoint, was cut off from the caller. It keeps
+// the samples whose timestamps are after the call, and those that its ArrivalLog lists as later. If that has
+// evicted some, it keeps all samples from their oldest timestamp on, and reports the deletion as partial.
 //
 // # Later writes
 //

@@ -31,6 +31,8 @@ const maxSavepoints, maxRequestedSavepoints = 80, 64
 // Tracker is replicated state. Its methods are writer methods of Store, except for IsClockBehind.
 type Tracker struct {
 	Store *store.Store
+	// Arrivals has an encoding of its own.
+	Arrivals ArrivalLog
 	// clock is 0 until the log has had a command of topology.ClusterVersion6.
 	clock atomic.Int64
 	// hasLoss is set from a forced recovery to the next command of AdvanceClock. It counts as a gap.
@@ -76,6 +78,7 @@ func (t *Tracker) ApplyBarrier(now int64) {
 	if isUpgraded || wasWrong || now > previous && now-previous <= maxClockGap && !t.hasLoss.Load() {
 		t.clock.Store(max(now, 1))
 	}
+	t.Arrivals.applyClock(t.clock.Load())
 	remaining := t.savepoints[:0]
 	for _, saved := range t.savepoints {
 		if saved.expiresAt == 0 {

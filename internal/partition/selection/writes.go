@@ -93,6 +93,7 @@ func (t *Tracker) ObserveWrite(write Write) {
 	if t.IsEmpty() {
 		return
 	}
+	t.Arrivals.addWrite(write, t.clock.Load())
 	for _, guard := range t.guards {
 		if ids := guard.matchSeries(t.Store); len(ids) > 0 && (!guard.isRestored || !write.IsFromArchive) {
 			guard.addSamples(write.collectSamples(func(id store.SeriesID, outcome store.Outcome) bool {

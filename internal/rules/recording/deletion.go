@@ -12,12 +12,14 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
 var (
 	// ErrDeletionPending reports a deletion that is not fully applied yet. The caller repeats it.
 	ErrDeletionPending  = errid.Define("deletions-pending", errid.Unavailable)
+	errDeletionPartial  = errid.Define("deletion-partial", errid.Execution)
 	errDeletionTooLarge = errid.Define("document-too-large", errid.Limit)
 )
 
@@ -28,7 +30,7 @@ type Deleter interface {
 	DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	AdmitDeletion(ctx context.Context) error
-	BeginDeletions(ctx context.Context, deletions []ingest.TenantDeletion) error
+	BeginDeletions(ctx context.Context, deletions []ingest.TenantDeletion) (partialIDs []uint64, err error)
 	ScheduleSavepoints(ctx context.Context) (waitSavepoints func())
 	FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	SweepDeletions(ctx context.Context, lastID uint64, keptIDs []uint64) error
@@ -50,7 +52,9 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	call := s.startCall(added.getKey())
 	defer call.cancel()
 	added.CommittedAt = call.startedAt
-	if isApplied, err := s.submitDeletion(ctx, added); err != nil {
+	if err := tenant.ConfirmAccess(ctx); err != nil {
+		return call.recordFailure(err)
+	} else if isApplied, err := s.submitDeletion(ctx, added); err != nil {
 		return call.recordFailure(err)
 	} else if isApplied {
 		return nil
@@ -130,13 +134,7 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	}
 	pending := s.deletions.getValue().findPending(key)
 	if pending == nil {
-		return s.deletions.updateValue(ctx, func(next *deletionState) error {
-			if delete(next.Results, key); s.hasVersion6() {
-				next.ReportTimes = putNewest(next.ReportTimes, key, s.getNow(), func(time int64) int64 { return time })
-			}
-			next.pruneUnreported(s.getNow())
-			return nil
-		})
+		return s.takeResult(ctx, key)
 	}
 	var published topology.Published
 	var reach deletionReach
@@ -151,7 +149,7 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	}
 	minWatermark, remedy := reach.getMinWatermark(*pending, published), ""
 	if pending.UnconfirmedBy != 0 {
-		remedy = "; it also waits for the restore of its backup, so run that again if it was interrupted"
+		remedy = "; it also waits, even with immediate=true, for the restore of its backup, so run that again if it was interrupted"
 	} else if published.Watermark < minWatermark && minWatermark <= s.getNow() {
 		remedy = "; the watermark is behind the clock, so if no sender will continue, POST /api/v1/admin/watermark?time=" + formatTime(minWatermark)
 	}
@@ -160,6 +158,30 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 		"repeat the call until it gets 204, or pass immediate=true to recompute those points without the samples",
 		formatTime(max(pending.PendingFrom, pending.MinTime, 0)), strings.Join(reach.listAwaitedNames(), ", "), formatTime(pending.Watermark),
 		time.Duration(max(minWatermark-published.Watermark, 0))*time.Millisecond, remedy)
+}
+
+// takeResult commits that the applied deletion with key is reported. A partial one stays, so that a client that repeats it deletes no more.
+func (s *Service) takeResult(ctx context.Context, key string) error {
+	var partialEnd int64
+	now := s.getNow()
+	err := s.updateDeletions(ctx, func(next *deletionState) error {
+		if partialEnd = next.PartialEnds[key]; partialEnd != 0 {
+			next.Results[key] = now
+		} else if delete(next.Results, key); s.hasVersion6() {
+			next.ReportTimes = putNewest(next.ReportTimes, key, now, func(time int64) int64 { return time })
+		}
+		next.pruneUnreported(now)
+		return nil
+	})
+	switch {
+	case partialEnd != 0:
+		return errDeletionPartial.Errorf("the deletion has spared recent samples: some partitions were cut off from its first attempt, and have saved too many late "+
+			"samples since to tell those from the earlier ones; to delete both, make a new call with end=%.3f", float64(partialEnd)/1000)
+	case err != nil && s.hasVersion6():
+		s.getFailedReports().putCall(key, now)
+		return ErrDeletionPending.Errorf("the deletion is applied, but its result is not confirmed; repeat the call on this node, since another can take it for a new deletion: %v", err)
+	}
+	return err
 }
 
 func formatTime(milliseconds int64) string {

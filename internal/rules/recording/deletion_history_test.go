@@ -40,6 +40,21 @@ func (n *testNode) tryWithoutQuorum(selector string) {
 	n.Config.Cluster = cluster
 }
 
+// cutOffDeleter reaches no partition with its request for savepoints.
+type cutOffDeleter struct{ rulestest.StoreDeleter }
+
+func (d cutOffDeleter) ScheduleSavepoints(context.Context) (waitSavepoints func()) {
+	return func() { d.AdvanceLogClocks(selection.MinReplyDelay + selection.MaxClockSkew) }
+}
+
+// tryWhileCutOff is tryWithoutQuorum on a node that reaches no partition either.
+func (n *testNode) tryWhileCutOff(selector string) {
+	deleter := n.Deleter
+	n.Deleter = cutOffDeleter{rulestest.StoreDeleter{Fixture: n.Fixture}}
+	n.tryWithoutQuorum(selector)
+	n.Deleter = deleter
+}
+
 type acknowledgedSample struct {
 	labels labels.Labels
 	time   int64

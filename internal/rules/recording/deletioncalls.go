@@ -39,6 +39,13 @@ func (t *failedCallTable) addCall(key string, startedAt int64) int64 {
 	return startedAt
 }
 
+// putCall replaces an earlier call.
+func (t *failedCallTable) putCall(key string, startedAt int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTimes = putNewest(t.startTimes, key, startedAt, func(time int64) int64 { return time })
+}
+
 func (t *failedCallTable) listCalls() map[string]int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -84,21 +91,36 @@ func (s *deletionState) addFailedCalls(startTimes map[string]int64, now int64) {
 	}
 }
 
-// updateDeletions commits the result of change, which sees this node's failed calls.
+// addFailedReports restores the results that a commit of takeResult may have removed without a reply, unless an equal call has followed.
+func (s *deletionState) addFailedReports(reportTimes map[string]int64, now int64) {
+	for key, reportedAt := range reportTimes {
+		if s.ReportTimes[key] <= reportedAt && s.findPending(key) == nil {
+			if s.Results == nil {
+				s.Results = map[string]int64{}
+			}
+			s.Results[key] = now // This change also makes that commit fail if it is still in transit.
+		}
+	}
+}
+
+// updateDeletions commits the result of change, which sees this node's failed calls and reports.
 func (s *Service) updateDeletions(ctx context.Context, change func(*deletionState) error) error {
-	table := s.getFailedCalls()
-	startTimes := table.listCalls()
+	startTimes, reportTimes := s.getFailedCalls().listCalls(), s.getFailedReports().listCalls()
 	err := s.deletions.updateValue(ctx, func(next *deletionState) error {
+		next.addFailedReports(reportTimes, s.getNow())
 		next.addFailedCalls(startTimes, s.getNow())
 		return change(next)
 	})
 	if err == nil {
-		table.removeCalls(startTimes)
+		s.getFailedCalls().removeCalls(startTimes)
+		s.getFailedReports().removeCalls(reportTimes)
 	}
 	return err
 }
 
 func (s *Service) getFailedCalls() *failedCallTable { return &s.findOwner(Deletion{}).failedCalls }
+
+func (s *Service) getFailedReports() *failedCallTable { return &s.findOwner(Deletion{}).failedReports }
 
 // deletionCall is one attempt of a deletion.
 type deletionCall struct {

@@ -20,7 +20,7 @@ func (s *Service) runDeletions(ctx context.Context) {
 func (s *Service) continueDeletions(ctx context.Context, published topology.Published) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
-	if len(s.getFailedCalls().listCalls()) > 0 {
+	if len(s.getFailedCalls().listCalls())+len(s.getFailedReports().listCalls()) > 0 {
 		_ = s.updateDeletions(ctx, func(*deletionState) error { return nil })
 	}
 	needsRepair := s.needsRepair(s.deletions.getValue())
@@ -107,7 +107,7 @@ func (s *Service) advanceDeletions(ctx context.Context, isSelected func(Deletion
 // The failure of one of the latter stops no other.
 func (s *Service) sendDeletionCommands(ctx context.Context, published topology.Published, deletions []Deletion, isSelected func(Deletion) bool) (progress deletionProgress, err error) {
 	added := slices.DeleteFunc(slices.Clone(deletions), func(pending Deletion) bool { return pending.HasBegun })
-	if err = s.beginDeletions(ctx, added); err != nil {
+	if progress.partial, err = s.beginDeletions(ctx, added); err != nil {
 		added = nil
 	}
 	for _, pending := range added {
@@ -129,9 +129,9 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 
 // beginDeletions makes every partition select the samples of deletions, unless it has. It reads nothing from the
 // partitions, so that one which is down delays no other.
-func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) error {
+func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) (partialIDs []uint64, _ error) {
 	if len(deletions) == 0 {
-		return nil
+		return nil, nil
 	}
 	var commands []ingest.TenantDeletion
 	logEntries := map[*Service][]Deletion{}
@@ -139,7 +139,7 @@ func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) erro
 		owner := s.findOwner(pending)
 		reach, _, err := owner.parseSelectors(owner.GetRuleSet(), pending)
 		if err != nil {
-			return err
+			return nil, err
 		} else if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
 			pending.MinTime = max(pending.MinTime, pending.PendingFrom)
 		}
@@ -159,25 +159,29 @@ func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) erro
 		}
 		commands = append(commands, ingest.TenantDeletion{Deletion: command, Tenant: owner.Config.Tenant})
 	}
-	sendCommands := func() error { return s.sendBeginCommands(ctx, commands) }
+	sendCommands := func() (err error) {
+		partialIDs, err = s.sendBeginCommands(ctx, commands)
+		return err
+	}
 	for owner, entries := range logEntries {
 		sendInner := sendCommands
 		sendCommands = func() error { return owner.sendLoggedCommand(ctx, sendInner, entries...) }
 	}
-	return sendCommands()
+	err := sendCommands()
+	return partialIDs, err
 }
 
-func (s *Service) sendBeginCommands(ctx context.Context, commands []ingest.TenantDeletion) error {
+func (s *Service) sendBeginCommands(ctx context.Context, commands []ingest.TenantDeletion) (partialIDs []uint64, _ error) {
 	if s.hasVersion6() {
 		return s.Deleter.BeginDeletions(ctx, commands)
 	}
 	for _, command := range commands { // It stops at the first error, because partitions must begin them in the order of their IDs.
 		owner := s.findOwner(Deletion{Tenant: command.Tenant.GetLabelValue()})
 		if err := s.Deleter.BeginDeletion(owner.WithTenant(ctx), command.ID, command.PendingFrom, command.MatcherSets, command.MinTime, command.MaxTime); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // finishDeletion removes the samples of a deletion of this tenant.

@@ -38,7 +38,8 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 		begun = append(begun, applied)
 	}
 	slices.SortStableFunc(begun, func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
-	if err := s.beginDeletions(ctx, begun); err != nil {
+	partialIDs, err := s.beginDeletions(ctx, begun)
+	if err != nil {
 		return err
 	}
 	if err := s.Deleter.SweepDeletions(ctx, state.LastID, keptIDs); err != nil {
@@ -47,6 +48,7 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 		return err
 	}
 	return s.deletions.updateValue(ctx, func(next *deletionState) error {
+		next.markPartial(partialIDs)
 		next.RecoveryGeneration = generation
 		return nil
 	})

@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -62,6 +63,8 @@ type Deletion struct {
 	IsPartlyInstalled bool `json:"isPartlyInstalled,omitempty"`
 	// HeldUntil is the clock from which later steps that cannot read it are stored. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
+	// PartialEnd, unless it is 0, means that a partition has spared selected samples, and is the end of a new call that removes them. It needs topology.ClusterVersion8.
+	PartialEnd int64 `json:"partialEnd,omitempty"`
 }
 
 // isInTransit reports that only some partitions may have applied the last command of a deletion that has two.
@@ -82,6 +85,8 @@ type deletionState struct {
 	Results map[string]int64 `json:"results,omitempty"`
 	// Unreported holds the deletions of Results, as far as maxPendingBytes allows, for repairDeletions. It needs topology.ClusterVersion7.
 	Unreported []Deletion `json:"unreported,omitempty"`
+	// PartialEnds holds the Deletion.PartialEnd of those of Results that have one.
+	PartialEnds map[string]int64 `json:"partialEnds,omitempty"`
 	// FailedCalls, and ReportTimes, the clock at the newest replies with status 204, have the same keys. Both need topology.ClusterVersion6.
 	FailedCalls map[string]failedCall `json:"failedCalls,omitempty"`
 	ReportTimes map[string]int64      `json:"reportTimes,omitempty"`
@@ -152,12 +157,13 @@ func (s *deletionState) isCommitted(key string, now int64) bool {
 }
 
 // addDeletion commits added, whose PendingFrom follows from the boundaries of an epoch, unless it repeats a known deletion.
+// It ends no wait for a restore, since that deletion still selects the samples of senders.
 func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int64) error {
 	if !s.isCommitted(added.getKey(), now) {
 		return s.appendDeletion(added, epochNumber)
 	}
 	for index := range s.Pending {
-		if joined := &s.Pending[index]; added.IsDue && joined.getKey() == added.getKey() {
+		if joined := &s.Pending[index]; added.IsDue && joined.UnconfirmedBy == 0 && joined.getKey() == added.getKey() {
 			joined.IsDue, s.BoundaryEpoch = true, max(s.BoundaryEpoch, epochNumber)
 		}
 	}
@@ -219,7 +225,7 @@ func (s *deletionState) addWithUnreadPart(added Deletion, unreadSelectors []stri
 
 // deletionProgress is what one node has done for the pending deletions, by their IDs.
 type deletionProgress struct {
-	begun, storable, due, applied []uint64
+	begun, partial, storable, due, applied []uint64
 	// epoch shows the effects of all.
 	epoch topology.Epoch
 	// keepsUnreported allows deletionState.Unreported.
@@ -235,6 +241,7 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		}
 	}
 	s.pruneUnreported(now)
+	s.markPartial(progress.partial)
 	unreported := s.Unreported
 	for i := range s.Pending {
 		pending := &s.Pending[i]
@@ -248,6 +255,7 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		}
 		isApplied := slices.Contains(progress.applied, pending.ID)
 		if isApplied {
+			s.setPartialEnd(*pending)
 			if results[pending.getKey()] = now; progress.keepsUnreported && !pending.IsRestored {
 				unreported = append(unreported, *pending)
 			}
@@ -266,8 +274,36 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 	s.pruneUnreported(now)
 }
 
+// markPartial takes the partialIDs of Deleter.BeginDeletions.
+func (s *deletionState) markPartial(ids []uint64) {
+	mark := func(deletion *Deletion) (isMarked bool) {
+		if isMarked = slices.Contains(ids, deletion.ID); isMarked {
+			deletion.PartialEnd = min(deletion.CommittedAt, deletion.MaxTime+1) // The new call must have another key.
+		}
+		return isMarked
+	}
+	for index := range s.Pending {
+		mark(&s.Pending[index])
+	}
+	for index := range s.Unreported {
+		if mark(&s.Unreported[index]) {
+			s.setPartialEnd(s.Unreported[index])
+		}
+	}
+}
+
+func (s *deletionState) setPartialEnd(applied Deletion) {
+	if delete(s.PartialEnds, applied.getKey()); applied.PartialEnd != 0 {
+		if s.PartialEnds == nil {
+			s.PartialEnds = map[string]int64{}
+		}
+		s.PartialEnds[applied.getKey()] = applied.PartialEnd
+	}
+}
+
 // pruneUnreported keeps the deletions that have a result, the oldest first, within maxPendingBytes.
 func (s *deletionState) pruneUnreported(now int64) {
+	maps.DeleteFunc(s.PartialEnds, func(key string, _ int64) bool { return !s.hasResult(key, now) })
 	size := 0
 	s.Unreported = slices.DeleteFunc(slices.Clone(s.Unreported), func(applied Deletion) bool {
 		if !s.hasResult(applied.getKey(), now) {

@@ -35,10 +35,10 @@ type Service struct {
 	start       document[ruleset.StartDocument]
 	deletions   document[deletionState]
 	deletionLog document[deletionLog]
-	// failedCalls is used only in the Service of tenant.Anonymous.
-	failedCalls failedCallTable
-	restores    document[restoreLeases]
-	inputAges   document[metadata.RuleInputAges]
+	// failedCalls, and failedReports of takeResult, are used only in the Service of tenant.Anonymous.
+	failedCalls, failedReports failedCallTable
+	restores                   document[restoreLeases]
+	inputAges                  document[metadata.RuleInputAges]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]

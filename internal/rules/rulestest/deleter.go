@@ -53,12 +53,16 @@ func (d StoreDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom in
 // AdmitDeletion admits all, since the stores of a Fixture take no regular checkpoints.
 func (d StoreDeleter) AdmitDeletion(context.Context) error { return nil }
 
-func (d StoreDeleter) BeginDeletions(_ context.Context, deletions []ingest.TenantDeletion) error {
-	return d.visitStores(func(target *store.Store) {
+func (d StoreDeleter) BeginDeletions(_ context.Context, deletions []ingest.TenantDeletion) (partialIDs []uint64, _ error) {
+	err := d.visitStores(func(target *store.Store) {
+		tracker := d.getTracker(target)
 		for _, deletion := range deletions {
-			d.getTracker(target).BeginDeletion(deletion.QualifyMatchers(), d.GetPublished().GetSettledTime())
+			if tracker.BeginDeletion(deletion.QualifyMatchers(), d.GetPublished().GetSettledTime()); tracker.Arrivals.IsPartial(deletion.ID) {
+				partialIDs = append(partialIDs, deletion.ID)
+			}
 		}
 	})
+	return partialIDs, err
 }
 
 // ScheduleSavepoints advances the clock when its result is called.
@@ -82,7 +86,9 @@ func (d StoreDeleter) SweepDeletions(context.Context, uint64, []uint64) error {
 }
 
 func (f *Fixture) getTracker(target *store.Store) *selection.Tracker {
-	tracker, _ := f.trackers.LoadOrStore(target, &selection.Tracker{Store: target})
+	created := &selection.Tracker{Store: target}
+	created.Arrivals.Enable()
+	tracker, _ := f.trackers.LoadOrStore(target, created)
 	return tracker.(*selection.Tracker)
 }
 
@@ -122,11 +128,17 @@ func (f *Fixture) AdvanceLogClocks(milliseconds int64) {
 func (f *Fixture) CheckpointPartition(index int) (recoverPartition func()) {
 	var encoder wire.Encoder
 	f.getTracker(f.Stores[index]).Encode(&encoder)
+	f.getTracker(f.Stores[index]).Arrivals.Encode(&encoder)
+	decodeTracker := func() {
+		tracker, decoder := f.getTracker(f.Stores[index]), wire.NewDecoder(encoder.Bytes)
+		tracker.Decode(decoder)
+		tracker.Arrivals.Decode(decoder)
+	}
 	f.ReopenPartition(index)
-	f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
+	decodeTracker()
 	return func() {
 		f.RecoverPartition(index)
-		f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
+		decodeTracker()
 		f.getTracker(f.Stores[index]).ObserveLoss()
 		f.Cluster.Map.RecoveryGeneration++
 	}

@@ -1,0 +1,122 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/tenant"
+)
+
+var clientSeries = labels.FromStrings("__name__", "other", "instance", "a")
+
+// unconfirmingCluster fails the commit that reports a result. It applies that first if isCommitted.
+type unconfirmingCluster struct {
+	ruleeval.Cluster
+	isCommitted bool
+}
+
+func (c unconfirmingCluster) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
+	isReport := strings.Contains(string(value), "reportTimes")
+	if !isReport || c.isCommitted {
+		isReplaced, err = c.Cluster.ReplaceDocument(ctx, key, previous, value)
+	}
+	if isReport {
+		return false, errors.New("the outcome is unknown")
+	}
+	return isReplaced, err
+}
+
+func TestRepetitionAfterAnUnconfirmedReportIsNoNewDeletion(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		for _, isOtherNode := range []bool{false, true} {
+			f := rulestest.NewFixture(t, sumRule)
+			node, repeater := startNode(f), startNode(f)
+			node.WriteSteps(0, 1)
+			f.SendSample(clientSeries, startTime, 1)
+			cluster := node.deletions.cluster
+			node.deletions.cluster = unconfirmingCluster{cluster, isCommitted}
+			require.ErrorContains(t, node.tryDeletion("other", math.MinInt64, math.MaxInt64, false), "the outcome is unknown")
+			node.deletions.cluster = cluster
+			f.AdvanceLogClocks(pane)
+			f.SendSample(clientSeries, startTime+1, 1)
+			if isOtherNode {
+				node.continueDeletions(t.Context(), f.GetPublished())
+			} else {
+				repeater = node
+			}
+			require.True(t, repeater.commitDeletion("other"))
+			require.Equal(t, []bool{false, true}, []bool{f.HasSample(clientSeries, startTime), f.HasSample(clientSeries, startTime+1)})
+			require.True(t, node.commitDeletion("other"))
+			require.False(t, f.HasSample(clientSeries, startTime+1), "the call after the 204 is a new deletion")
+		}
+	}
+}
+
+func TestCallWithAnUnconfirmedTenantKeepsItsTime(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	node.WriteSteps(0, 1)
+	node.SendSample(clientSeries, startTime, 1)
+	ctx := tenant.WithConfirmation(t.Context(), func() error { return ingest.ErrUnavailable.Errorf("no coordinator") })
+	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "other")}}
+	require.ErrorContains(t, node.DeleteSeries(ctx, matcherSets, math.MinInt64, math.MaxInt64, false), "keeps the time of its first attempt")
+	require.True(t, node.HasSample(clientSeries, startTime))
+	node.SendSample(clientSeries, startTime+1, 1)
+	require.True(t, node.commitDeletion("other"))
+	require.Equal(t, []bool{false, true}, []bool{node.HasSample(clientSeries, startTime), node.HasSample(clientSeries, startTime+1)})
+}
+
+func TestPartialDeletionNeverGets204AndNamesANewCall(t *testing.T) {
+	f := rulestest.NewFixture(t, sumRule)
+	node, other := startNode(f), startNode(f)
+	node.WriteSteps(0, 1)
+	f.SendSample(clientSeries, startTime-pane, 1)
+	f.SendSample(clientSeries, startTime+pane, 1)
+	calledAt := f.Clock.Load()
+	node.tryWhileCutOff("other")
+	f.AdvanceLogClocks(pane)
+	for index := range int64(10_000) {
+		f.SendSample(clientSeries, startTime+index, 1)
+	}
+	for _, caller := range []*testNode{node, other, node} {
+		err := caller.tryDeletion("other", math.MinInt64, math.MaxInt64, false)
+		require.ErrorIs(t, err, errDeletionPartial)
+		require.ErrorContains(t, err, fmt.Sprintf("end=%d.000 ", calledAt/1000))
+		require.Equal(t, []bool{false, true, true}, []bool{f.HasSample(clientSeries, startTime-pane), f.HasSample(clientSeries, startTime), f.HasSample(clientSeries, startTime+pane)})
+		f.AdvanceLogClocks(resultLifetime * 2 / 3)
+	}
+	require.True(t, other.deleteTimeRange("other", math.MinInt64, calledAt))
+	require.False(t, f.HasSample(clientSeries, startTime+pane))
+	f.AdvanceLogClocks(resultLifetime)
+	require.True(t, other.commitDeletion("other"))
+	require.Empty(t, other.deletions.getValue().PartialEnds)
+}
+
+// Until its confirmation, a restored deletion also selects what senders have written beside the restore.
+func TestImmediateCallDoesNotEndAnUnconfirmedDeletion(t *testing.T) {
+	source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, sumRule))
+	source.WriteSteps(0, 8)
+	require.False(t, source.commitDeletion("load"))
+	published, state, err := source.OpenBackup(t.Context())
+	require.NoError(t, err)
+	target.Clock.Store(published.Watermark)
+	_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state})
+	require.NoError(t, err)
+	set, restored := labels.FromStrings("__name__", "load", "instance", "sender"), state.Deletions[0]
+	target.SendSample(set, published.Watermark, 1)
+	restored.UnconfirmedBy = 1
+	require.NoError(t, target.RestoreDeletion(t.Context(), restored))
+	require.ErrorContains(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true), "for the restore of its backup")
+	require.True(t, target.HasSample(set, published.Watermark))
+	require.NoError(t, target.ConfirmDeletion(t.Context(), target.deletions.getValue().Pending[0].ID))
+	require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
+}
