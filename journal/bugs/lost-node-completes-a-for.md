@@ -11,4 +11,6 @@
 - **Two more cases,** from a model's independent test:
   - The rules that returned to a node after a pause or a cut paged at once, since only a start counted as the node's own absence. Now 45 s without an epoch do too; see "nor do they when the rule returns to a node that was paused".
   - `max(load) > 50`, and a comparison with a current threshold, paged, because the wait needed all inputs to be silent. Any series that a fault can have silenced now holds the firing of an alert that was pending before, unless that is [certain](one-lagging-host-pages-a-low-count.md) without it. An alert that the silence itself causes still pages after 90 s. See "the last samples of a sender of a lost node complete no for of an aggregate or a join, unless it holds without them".
-- **That hold was too wide again:** By a model's independent review, one host that died with a node held every pending average of the fleet. A condition without bounds now tolerates 2% of such series. More of them still hold it, as in the loss of a zone; `known.txt` has the expected failure.
+- **That hold was too wide again:** By a model's independent review, one host that died with a node held every pending average of the fleet. A condition without bounds now tolerates 2% of such series.
+- **It was still too wide for the loss of a zone:** With over 2% of its hosts dead, a pending average waited for the lateness window, where release 4df59eb paged after 90 s. The hold exists so that repeated last samples complete no `for`. So a rule without bounds is now evaluated without the instances of those series, and a start that holds there too goes after the usual 90 s. See "hosts that die with a node hold a pending average or ratio for 90 s, if it holds without them" and the scenario after it.
+- **What remains:** A low total is only lower without them, so that query shows nothing, and a pending one waits; `known.txt` has the expected failure. So does an average that needs their last samples, or whose hosts all share an `instance`.

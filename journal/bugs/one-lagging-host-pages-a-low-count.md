@@ -42,7 +42,7 @@ The fix first made the last row of the table wait too, since any series can disp
 | The hosts have another label than `instance` | One slow host excluded all | With a single incomplete instance, the other labels of its series are tried |
 | The loaded host loses a scrape a minute, or is late itself | A later gap excluded it at all steps | The steps through the held one are evaluated apart |
 | A slow host joins a recorded filter, or a count is by `__name__` | The bound missed its row, so a low count paged falsely | The rows that the recording rule can give count. A group by name has no bounds |
-| `(count(up == 1) or vector(0)) < 50`, with all other hosts down | Only the rows of the count could be certain, so the page waited | An `or` below a comparison, or one with `on`, has no bounds |
+| `(count(up == 1) or vector(0)) < 50`, with all other hosts down | Only the rows of the count could be certain, so the page waited | Such an `or` had no bounds, until [it got better ones](low-total-behind-or-pages-falsely.md) |
 | A host is silent past the timeout, and then stays 2 minutes late | The disproved low sum never ended: a start within the notified firing was exempt, so it slid forward | Open, with an expected failure. Demanding that a moved start be certain was undone: it resolved a firing that the other hosts had since made true, until the slow one had caught up with that |
 
 So an average, a high sum of gauges, a ratio of rates and `histogram_quantile` can still start falsely while up to 2% of their series lag. `known.txt` has the expected failure.

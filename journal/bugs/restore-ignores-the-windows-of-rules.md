@@ -9,4 +9,4 @@
 - **Also fixed:** `findReadAge` called `GetMaxInputAge`, which was nil for alert rules. A recording rule over `ALERTS` made it panic for a deletion of that alert's inputs.
 - **Tests:** `TestRestoreOfAnOldBackupHoldsTheNamesWhoseWindowsReachIt`, `TestBackupFollowsADeletionThroughAnAlertRule`, and the scenarios of `testdata/restores.txt` in `internal/rules/alerting`.
 - **Cost:** An alert whose window reaches the backup pages only after the restore. A firing of it that ends over a lateness window before that is not notified. For one lateness window, such a rule reads all its unsettled steps at each pane. Every restore by samples decodes its pages once more, for their labels, and fences writes once. Not measured.
-- **Not covered:** A selector with a fixed `@` time makes no alert wait. A scenario shows that as an expected failure.
+- **A fixed `@` time** was first left out, since such a selector has no overdue series. A rule that read a backup only so paged from a part of it. Now all its steps wait, if the selector's window begins before the backup's newest sample; see the last two scenarios of `restores.txt`.

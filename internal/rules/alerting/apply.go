@@ -70,10 +70,11 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 			}
 		}
 		read.readThrough, read.epoch, read.certainRows = through, a.published.Epoch, read.certain
-		read.hasBounds = read.certainErr == nil && a.conditions.CanHaveCertainRows(read.definition)
+		read.hasBounds = read.certainErr == nil && a.conditions.HasBounds(read.definition)
+		read.omitsSilencedSeries = a.conditions.CanOmitSilencedSeries(read.definition)
 		moment := a.moment
 		moment.RestoredAt = a.state.minEpoch.Watermark
-		read.inputs = a.tracker.Update(read.overdue.Inputs, moment, a.state.progress)
+		read.inputs = a.tracker.Update(slices.Concat(read.overdue.Inputs, read.overdue.FixedInputs), moment, a.state.progress)
 	}
 	return err
 }

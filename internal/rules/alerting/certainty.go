@@ -1,9 +1,12 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/condition"
@@ -20,6 +23,8 @@ type uncertainStarts struct {
 	activeAt int64
 	// heldTime is the first step at which one of them is held.
 	heldTime int64
+	// rows has the ActiveAt of each, by the labels of its row. It is immutable.
+	rows map[labels.Labels]int64
 	// checkedWatermark is that of the last epoch at which the certain rows were read.
 	checkedWatermark int64
 }
@@ -38,11 +43,22 @@ func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.Un
 			firstTime = min(firstTime, start.From)
 		}
 	}
-	if len(starts) == 0 || !slices.ContainsFunc(state.segments, func(next *segment) bool { return r.conditions.CanHaveCertainRows(next.definition) }) {
+	state.uncertain.rows = nil
+	if len(starts) == 0 || !slices.ContainsFunc(state.segments, r.canHaveCertainRows) {
 		activeAt = 0
+	} else {
+		state.uncertain.rows = map[labels.Labels]int64{}
+		for _, start := range starts {
+			row := start.Labels.Source.Value()
+			state.uncertain.rows[row] = min(cmp.Or(state.uncertain.rows[row], start.ActiveAt), start.ActiveAt)
+		}
 	}
 	state.uncertain.activeAt = activeAt
 	return firstTime
+}
+
+func (r *groupRun) canHaveCertainRows(next *segment) bool {
+	return r.conditions.HasBounds(next.definition) || next.omitsSilencedSeries && len(next.inputs.ListSilencedGaps()) > 0
 }
 
 // readCertainRows sets those of the segments of reads without a new step.
@@ -57,7 +73,10 @@ func (r *groupRun) readCertainRows(ctx context.Context, reads []*ruleRead) {
 			if steps = steps.Slice(steps.CountThrough(reads[index].uncertain.activeAt-1), steps.Count); steps.Count == 0 {
 				continue
 			}
-			request := condition.CertaintyRequest{Rule: next.request.Rule, Steps: steps, HeldTime: reads[index].uncertain.heldTime, TimedOut: next.inputs.ListTimedOutGaps()}
+			request := condition.CertaintyRequest{
+				Rule: next.request.Rule, Steps: steps, HeldTime: reads[index].uncertain.heldTime, HeldRows: reads[index].uncertain.rows,
+				TimedOut: next.inputs.ListTimedOutGaps(), Silenced: next.inputs.ListSilencedGaps(),
+			}
 			if next.certain, next.certainErr = r.conditions.ReadCertainRows(ctx, r.published, request); next.certainErr != nil {
 				r.Config.Logger.Debug("The certain rows of a rule could not be read", "rule", request.Rule.Name, "err", next.certainErr)
 			}

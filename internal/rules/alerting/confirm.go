@@ -164,7 +164,7 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, e
 	count := len(waits)
 	waits = s.inputs.AppendEndingWaits(s.inputs.AppendWaits(waits, row.Source.Value()), endTime)
 	for i := count; i < len(waits); i++ {
-		if waits[i].IsWithinTolerance {
+		if waits[i].IsWithinTolerance && (!s.omitsSilencedSeries || waits[i].ActiveBefore != 0) {
 			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())
 		}
 		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {

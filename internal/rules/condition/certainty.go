@@ -3,6 +3,7 @@ package condition
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -51,9 +52,12 @@ type certaintyPlan struct {
 	tree parser.Expr
 	// recordedSince is the last step at which tree can differ from the rule, because one of those had not begun.
 	recordedSince int64
+	// hasBounds is false if an overdue series can disprove every row of the rule, as for an average or a ratio of rates.
+	// The rows that the rule has without the series of CertaintyRequest.Silenced then count as certain.
+	hasBounds bool
 }
 
-// newCertaintyPlan returns nil if an overdue series can disprove every row of the rule, as for an average or a ratio of rates.
+// newCertaintyPlan returns nil if no row of the rule can be shown to be independent of the series with a value of the label.
 func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCondition, labelName string) *certaintyPlan {
 	tree, err := compiler.Parser().ParseExpr(rule.Text)
 	if err != nil || rule.IsSequential || rule.DependsOnRange || prepared.keys.Contains(labelName) {
@@ -69,8 +73,11 @@ func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCo
 		return nil
 	})
 	plan := &certaintyPlan{}
-	if plan.tree, err = compiler.Parser().ParseExpr(expanded.Text); err != nil || len(expanded.Remaining) > 0 ||
-		rewrite.SelectCertainRows(plan.tree, rewrite.IncompleteSeries{Name: labelName}, set.FindRewriteRules) == nil {
+	if plan.tree, err = compiler.Parser().ParseExpr(expanded.Text); err != nil || len(expanded.Remaining) > 0 {
+		return nil
+	}
+	plan.hasBounds = rewrite.SelectCertainRows(plan.tree, rewrite.IncompleteSeries{Name: labelName}, set.FindRewriteRules) != nil
+	if !plan.hasBounds && slices.ContainsFunc(prepared.selectors, func(member selector) bool { return member.isLowTotal }) { // It is only lower without them.
 		return nil
 	}
 	for _, use := range expanded.Expanded {
@@ -79,9 +86,16 @@ func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCo
 	return plan
 }
 
-// CanHaveCertainRows is false if ReadCertainRows finds no row of a rule, whatever the samples.
-func (r *Reader) CanHaveCertainRows(rule *ruleset.Rule) bool {
-	return r.getCatalog().getCondition(rule).getCertaintyPlan() != nil
+// HasBounds reports that ReadCertainRows can find rows of a rule that no overdue series can remove.
+func (r *Reader) HasBounds(rule *ruleset.Rule) bool {
+	plan := r.getCatalog().getCondition(rule).getCertaintyPlan()
+	return plan != nil && plan.hasBounds
+}
+
+// CanOmitSilencedSeries reports that ReadCertainRows instead finds the rows that a rule has without the series of CertaintyRequest.Silenced.
+func (r *Reader) CanOmitSilencedSeries(rule *ruleset.Rule) bool {
+	plan := r.getCatalog().getCondition(rule).getCertaintyPlan()
+	return plan != nil && !plan.hasBounds
 }
 
 // CertaintyRequest asks for the certain rows of a rule.
@@ -90,8 +104,10 @@ type CertaintyRequest struct {
 	Steps matrix.Steps
 	// HeldTime is the first step at which a start waits. No later gap affects the steps through it.
 	HeldTime int64
-	// TimedOut marks the gaps whose series count as complete.
-	TimedOut map[GapKey]bool
+	// HeldRows has the first step of each row whose start waits.
+	HeldRows map[labels.Labels]int64
+	// TimedOut marks the gaps whose series count as complete, and Silenced those of the silent series that a fault can have stopped.
+	TimedOut, Silenced map[GapKey]bool
 }
 
 // certaintyRead is one call of ReadCertainRows.
@@ -108,6 +124,8 @@ type certaintyRead struct {
 type incompleteGroup struct {
 	labels labels.Labels
 	times  inputs.TimeRange
+	// isSilenced reports a gap of CertaintyRequest.Silenced.
+	isSilenced bool
 }
 
 // ReadCertainRows evaluates a rule with the least favorable samples of every instance that has a gap.
@@ -123,29 +141,51 @@ func (r *Reader) ReadCertainRows(ctx context.Context, published topology.Publish
 	if err != nil {
 		return nil, err
 	}
+	if !plan.hasBounds {
+		groups = slices.DeleteFunc(groups, func(group incompleteGroup) bool { return !group.isSilenced })
+	}
 	err = read.addCertainRows(ctx, plan, topology.DefaultPartitionLabel, groups)
-	if err == nil && len(read.certain) == 0 && len(listValues(groups, topology.DefaultPartitionLabel, request.Steps)) == 1 {
-		err = read.tryOtherLabels(ctx)
+	if instanceCount := len(listValues(groups, topology.DefaultPartitionLabel, request.Steps)); err == nil && plan.hasBounds && instanceCount > 0 && read.hasUncertainRow() {
+		if err := read.tryOtherLabels(ctx, instanceCount); err != nil { // The rows that are certain so far stay so, and the others wait.
+			r.environment.Config.Logger.Debug("The certain rows of a rule could not be read by other labels", "rule", request.Rule.Name, "err", err)
+		}
 	}
 	return read.certain, err
 }
 
-// tryOtherLabels is for hosts that share one instance, or have none. The rows that are certain by any label are so.
-func (r *certaintyRead) tryOtherLabels(ctx context.Context) error {
+// hasUncertainRow reports that one of HeldRows is not certain at some step from its first on.
+func (r *certaintyRead) hasUncertainRow() bool {
+	for row, firstTime := range r.HeldRows {
+		times := slices.DeleteFunc(slices.Clone(r.certain.ListTimes(row)), func(time int64) bool { return time < firstTime })
+		if len(slices.Compact(slices.Sorted(slices.Values(times)))) < r.Steps.Count-r.Steps.CountThrough(firstTime-1) {
+			return true
+		}
+	}
+	return false
+}
+
+// tryOtherLabels is for hosts that share an instance, such as that of their collector, or have none. The rows that are certain by any label are so.
+func (r *certaintyRead) tryOtherLabels(ctx context.Context, instanceCount int) error {
 	groups, err := r.listIncompleteGroups(ctx, compiler.LabelNames{})
-	if err != nil || len(groups) == 0 {
+	if err != nil {
 		return err
 	}
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(groups[0].labels.Map())), func(name string) bool {
-		return schema.IsMetadataLabel(name) || name == topology.DefaultPartitionLabel || slices.ContainsFunc(groups, func(group incompleteGroup) bool { return !group.labels.Has(name) })
+	valueCounts := map[string]int{}
+	for _, group := range groups {
+		group.labels.Range(func(label labels.Label) {
+			if _, found := valueCounts[label.Name]; !found {
+				valueCounts[label.Name] = len(listValues(groups, label.Name, r.Steps))
+			}
+		})
+	}
+	// A label with fewer values than the instance is common to several of those. The series of a host differ in their other labels.
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(valueCounts)), func(name string) bool {
+		return schema.IsMetadataLabel(name) || name == topology.DefaultPartitionLabel || valueCounts[name] < instanceCount
 	})
-	// The series of a host differ in their other labels.
-	slices.SortStableFunc(names, func(a, b string) int {
-		return len(listValues(groups, a, r.Steps)) - len(listValues(groups, b, r.Steps))
-	})
+	slices.SortStableFunc(names, func(a, b string) int { return valueCounts[a] - valueCounts[b] })
 	for _, name := range names[:min(len(names), maxFallbackLabels)] {
-		if plan := newCertaintyPlan(r.set, r.Rule, r.prepared, name); plan != nil {
-			if err := r.addCertainRows(ctx, plan, name, groups); err != nil {
+		if plan := newCertaintyPlan(r.set, r.Rule, r.prepared, name); plan != nil && plan.hasBounds {
+			if err := r.addCertainRows(ctx, plan, name, groups); err != nil || !r.hasUncertainRow() {
 				return err
 			}
 		}
@@ -153,7 +193,9 @@ func (r *certaintyRead) tryOtherLabels(ctx context.Context) error {
 	return nil
 }
 
-// listIncompleteGroups returns one for each gap, by at least the labels keys. It returns none if there are too many.
+var errTooManyGroups = errors.New("too many series are incomplete to be listed")
+
+// listIncompleteGroups returns one for each gap, by at least the labels keys. Groups by the instance alone have no limit.
 func (r *certaintyRead) listIncompleteGroups(ctx context.Context, keys compiler.LabelNames) (listed []incompleteGroup, _ error) {
 	var reads []*groupingRead
 	for member, shared := range r.prepared.iterateGroupings {
@@ -161,8 +203,10 @@ func (r *certaintyRead) listIncompleteGroups(ctx context.Context, keys compiler.
 		regrouped := newGrouping(member, shared.source)
 		regrouped.isUncounted, reads = true, append(reads, &groupingRead{requested: regrouped, grouping: regrouped})
 	}
-	if err := r.readGroups(ctx, r.published, reads, math.MaxInt64); err != nil || slices.ContainsFunc(reads, func(read *groupingRead) bool { return read.grouping != read.requested }) {
+	if err := r.readGroups(ctx, r.published, reads, math.MaxInt64); err != nil {
 		return nil, err
+	} else if slices.ContainsFunc(reads, func(read *groupingRead) bool { return read.grouping != read.requested }) {
+		return nil, errTooManyGroups
 	}
 	readsSameStep := slices.ContainsFunc(r.Rule.Prerequisites, func(input ruleset.Prerequisite) bool { return input.IsEarlier })
 	for _, read := range reads {
@@ -172,8 +216,8 @@ func (r *certaintyRead) listIncompleteGroups(ctx context.Context, keys compiler.
 				if read.isAlerts && !readsSameStep { // The rule of that alert comes later.
 					times.MinTime++
 				}
-				if !r.TimedOut[GapKey{read.text, read.MinAge, gap.Due, gap.End}] {
-					listed = append(listed, incompleteGroup{group.Labels, times})
+				if key := (GapKey{read.text, read.MinAge, gap.Due, gap.End}); !r.TimedOut[key] {
+					listed = append(listed, incompleteGroup{group.Labels, times, r.Silenced[key]})
 				}
 			}
 		}
@@ -206,7 +250,12 @@ func (r *certaintyRead) addCertainRows(ctx context.Context, plan *certaintyPlan,
 		}
 		run := steps.Slice(first, end)
 		series.Values = listValues(groups, labelName, run)
-		bounded := rewrite.SelectCertainRows(plan.tree, series, r.set.FindRewriteRules)
+		var bounded parser.Expr
+		if plan.hasBounds {
+			bounded = rewrite.SelectCertainRows(plan.tree, series, r.set.FindRewriteRules)
+		} else if len(series.Values) > 0 {
+			bounded = rewrite.AddMatcherWhere(plan.tree, rewrite.NewSetMatcher(labels.MatchNotRegexp, labelName, series.Values), func([]*labels.Matcher) bool { return true })
+		}
 		if bounded == nil {
 			continue
 		}

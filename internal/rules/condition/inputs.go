@@ -22,6 +22,8 @@ import (
 type InputResult struct {
 	// Inputs has each selector of the rule, and of the recording rules below it, unless it has a fixed time.
 	Inputs []Input
+	// FixedInputs has the other selectors, each with only its Selector and the fields of its time.
+	FixedInputs []Input
 	// OmitsLookups reports that the groups of some of Inputs lack the labels that joins add, and so are larger.
 	OmitsLookups bool
 	Err          error
@@ -53,6 +55,9 @@ type Input struct {
 	Reach
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
+	// With HasFixedTime, every step reads the samples from FixedMinTime on.
+	HasFixedTime bool
+	FixedMinTime int64
 	// Keys holds the labels by which Groups differ.
 	Keys compiler.LabelNames
 	// Groups holds the groups with a gap or an end. A row depends only on the group with its GetGroupKey.
@@ -113,6 +118,12 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 				input.Unjoined = new(reads[member.unjoined].newInput(ages))
 			}
 			results[i].Inputs = append(results[i].Inputs, input)
+		}
+		for _, member := range current.getCondition(request.Rule).selectors {
+			if member.HasTime {
+				fixed := Input{Selector: formatMatchers(member.Matchers), HasFixedTime: true, FixedMinTime: member.Time - member.MaxAge}
+				results[i].FixedInputs = append(results[i].FixedInputs, fixed)
+			}
 		}
 	}
 	return results

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
+	"panedb/internal/rules/rewrite"
 )
 
 // isLowTotal reports a selector whose sum or count the rule compares with an upper bound, so that any one missing series can give a row.
@@ -20,7 +21,7 @@ func isLowTotal(input compiler.Input) bool {
 			continue
 		}
 		below := path[index+1:]
-		for len(below) > 0 && isScalarOperation(below[0]) {
+		for len(below) > 0 && (isScalarOperation(below[0]) || keepsLowValue(below[0])) {
 			below = below[1:]
 		}
 		if len(below) == 0 {
@@ -29,6 +30,17 @@ func isLowTotal(input compiler.Input) bool {
 		if aggregation, isAggregation := below[0].Operator.(*parser.AggregateExpr); isAggregation && (aggregation.Op == parser.SUM || aggregation.Op == parser.COUNT) {
 			return true
 		}
+	}
+	return false
+}
+
+// keepsLowValue reports an "or", or a monotonic function of the operand.
+func keepsLowValue(step compiler.PathStep) bool {
+	switch node := step.Operator.(type) {
+	case *parser.BinaryExpr:
+		return node.Op == parser.LOR && step.Operand == node.LHS
+	case *parser.Call:
+		return rewrite.IsMonotonicFunction(node.Func.Name) && step.Operand == node.Args[0]
 	}
 	return false
 }

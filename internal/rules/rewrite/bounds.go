@@ -92,6 +92,9 @@ var (
 	selectingWindows = []string{"avg_over_time", "min_over_time", "max_over_time", "last_over_time"}
 )
 
+// IsMonotonicFunction reports a function that returns no less for a greater value of a row of its first argument.
+func IsMonotonicFunction(name string) bool { return slices.Contains(monotonicFunctions, name) }
+
 func (b *bounder) boundCall(call *parser.Call, bounded side) parser.Expr {
 	if slices.ContainsFunc(call.Args[1:], func(argument parser.Expr) bool { return !isConstant(argument) }) {
 		return nil
@@ -127,6 +130,13 @@ func (b *bounder) boundWindow(call *parser.Call, window *parser.SubqueryExpr, bo
 	if hasOneStep || bounded == anySide || name == "max_over_time" && bounded == lowerSide || name == "min_over_time" && bounded == upperSide {
 		return newCall(name, points)
 	}
+	// A step without a certain point may or may not get one. An upper bound of that point can be below the others, and so lower an average.
+	if name == "sum_over_time" || name == "max_over_time" || bounded == lowerSide {
+		if filled := b.boundPossibleRows(window.Expr, bounded, name == "sum_over_time"); filled != nil {
+			unnamed := withOperands(&parser.BinaryExpr{Op: parser.MUL}, filled, &parser.NumberLiteral{Val: 1}) // Only the certain points can have a name.
+			return newSetOperation(newCall(name, replaceOperand(window, window.Expr, unnamed)), parser.LAND, newCall("count_over_time", points))
+		}
+	}
 	possible := replaceOperand(window, window.Expr, b.listPossibleRows(window.Expr))
 	if possible == nil {
 		return nil
@@ -152,10 +162,7 @@ func (b *bounder) boundAggregation(node *parser.AggregateExpr, bounded side) par
 		return groups
 	}
 	var operand parser.Expr
-	extreme := b.findValueRange(node.Expr).getEnd(bounded)
-	if node.Op == parser.SUM { // A row can also be absent.
-		extreme = valueRange{min(extreme, 0), max(extreme, 0)}.getEnd(bounded)
-	}
+	extreme := b.findExtreme(node.Expr, bounded, node.Op == parser.SUM)
 	switch {
 	case node.Op == parser.COUNT && bounded == lowerSide:
 		return replaceOperand(node, node.Expr, certain)
@@ -170,6 +177,30 @@ func (b *bounder) boundAggregation(node *parser.AggregateExpr, bounded side) par
 		return nil
 	}
 	return newSetOperation(replaceOperand(node, node.Expr, operand), parser.LAND, groups)
+}
+
+// findExtreme returns the least favorable value of a row of vector. A row that isSummed counts as 0 where it is absent.
+func (b *bounder) findExtreme(vector parser.Expr, bounded side, isSummed bool) float64 {
+	extreme := b.findValueRange(vector).getEnd(bounded)
+	if isSummed {
+		return valueRange{min(extreme, 0), max(extreme, 0)}.getEnd(bounded)
+	}
+	return extreme
+}
+
+// boundPossibleRows returns nil, or the rows of listPossibleRows, each with a finite bound of the value that it has if it is a final row.
+func (b *bounder) boundPossibleRows(vector parser.Expr, bounded side, isSummed bool) parser.Expr {
+	if total, isAggregation := compiler.UnwrapParentheses(vector).(*parser.AggregateExpr); isAggregation && bounded == upperSide && groupRows(total, total.Expr) != nil {
+		if extreme := b.findExtreme(total.Expr, bounded, true); total.Op == parser.COUNT {
+			return replaceOperand(total, total.Expr, b.listPossibleRows(total.Expr))
+		} else if total.Op == parser.SUM && !math.IsInf(extreme, 0) && b.findValueRange(total.Expr).lower >= 0 {
+			return replaceOperand(total, total.Expr, b.fillPossibleRows(total.Expr, bounded, extreme))
+		}
+	}
+	if extreme := b.findExtreme(vector, bounded, isSummed); !math.IsInf(extreme, 0) {
+		return b.fillPossibleRows(vector, bounded, extreme)
+	}
+	return nil
 }
 
 // fillPossibleRows returns the result of boundRows, and value for each other row that vector can have.
@@ -247,7 +278,18 @@ func hasUnboundedMatching(node *parser.BinaryExpr) bool {
 
 // matchesAllLabels reports that a row of the right operand of "or" stays, or yields to one with its labels.
 func matchesAllLabels(node *parser.BinaryExpr) bool {
-	return !node.VectorMatching.On && len(node.VectorMatching.MatchingLabels) == 0
+	return !node.VectorMatching.On && len(node.VectorMatching.MatchingLabels) == 0 || hasNoLabels(node.LHS) && hasNoLabels(node.RHS)
+}
+
+// hasNoLabels recognizes the function vector, and a count or a sum of all rows.
+func hasNoLabels(vector parser.Expr) bool {
+	switch node := compiler.UnwrapParentheses(vector).(type) {
+	case *parser.Call:
+		return node.Func.Name == "vector"
+	case *parser.AggregateExpr:
+		return (node.Op == parser.COUNT || node.Op == parser.SUM) && !node.Without && len(node.Grouping) == 0
+	}
+	return false
 }
 
 // withOperands returns nil if left or right is.
@@ -290,14 +332,24 @@ func (b *bounder) boundBinary(node *parser.BinaryExpr, bounded side) parser.Expr
 	case parser.LUNLESS:
 		return withOperands(node, b.boundRows(node.LHS, bounded), b.listPossibleRows(node.RHS))
 	case parser.LOR:
-		if bounded != anySide || !matchesAllLabels(node) { // The rows of the right operand would never be certain.
+		if !matchesAllLabels(node) { // The rows of the right operand would never be certain.
 			return nil
+		} else if bounded != anySide {
+			return b.boundAlternatives(node, bounded)
 		}
 		return uniteRows(b.boundRows(node.LHS, bounded), b.boundRows(node.RHS, bounded))
 	default:
 		return nil
 	}
 	return withOperands(node, b.boundRows(node.LHS, leftSide), b.boundRows(node.RHS, rightSide))
+}
+
+// boundAlternatives bounds the values of an "or". A row that only its right operand has for certain takes the less favorable of both values.
+func (b *bounder) boundAlternatives(node *parser.BinaryExpr, bounded side) parser.Expr {
+	right := b.boundRows(node.RHS, bounded)
+	isLessFavorable := &parser.BinaryExpr{Op: map[side]parser.ItemType{lowerSide: parser.LSS, upperSide: parser.GTR}[bounded], VectorMatching: &parser.VectorMatching{}}
+	replaced := withOperands(isLessFavorable, b.boundPossibleRows(node.LHS, bounded, false), right)
+	return uniteRows(uniteRows(b.boundRows(node.LHS, bounded), replaced), right)
 }
 
 // uniteRows returns nil if left or right is, since the rows of that operand would never be certain.

@@ -20,7 +20,7 @@ func TestSomeConditionsHaveNoCertainRows(t *testing.T) {
 	for _, text := range []string{
 		`avg(load) > 1`, `sum(load) > 1`, `max(load) < 1`, `min(load) > 1`, `stddev(up) > 1`, `count(load) == 3`, `topk(1, load) > 1`,
 		`sum(rate(requests[1m])) < 1`, `sum(rate(errors[1m])) / sum(rate(requests[1m])) > 0.1`, `-1 * max(load) > 3`, `absent(load)`,
-		`load unless on () topk(1, up)`, `max(load) * min(load) > 3`, `(count(load > 2) or vector(0)) > 1`, `max(load) > 3 or avg(load) > 1`, `up unless on () avg(load) > 1`, `load > scalar(max(load))`, `(count(load) > bool 3) > 0`,
+		`load unless on () topk(1, up)`, `max(load) * min(load) > 3`, `(max(load > 2) or vector(0)) > 1`, `(sum(load) or vector(0)) < 1`, `max(load) > 3 or avg(load) > 1`, `up unless on () avg(load) > 1`, `load > scalar(max(load))`, `(count(load) > bool 3) > 0`,
 	} {
 		require.Nil(t, SelectCertainRows(parseExpression(t, text), IncompleteSeries{"instance", []string{"a"}, time.Minute}, findNoRules), text)
 	}
@@ -40,6 +40,10 @@ func TestNoSampleOfTheIncompleteInstancesRemovesACertainRow(t *testing.T) {
 		`count(up == 0) / scalar(count(up)) > 0.3`, `load > scalar(count(up == 0))`, `count(count by (instance) (load > 0)) < 5`, `count(sum by (instance) (load) > 1) < 4`,
 		`max_over_time(max(load)[1m:15s]) > 3`, `min_over_time(count(load > 2)[1m:15s]) > 1`, `avg_over_time(count(load > 2)[1m:15s]) < 4`, `count(load > 0) != 4`,
 		`absent(count(up == 0) > 5)`, `max(avg by (zone) (up)) < 0.9`, `count(count by (zone) (load > 3)) < 3`,
+		`(count(load > 2) or vector(0)) > 1`, `(count(load > 3) or vector(0)) < 3`, `(count(load > 3) or on () vector(3)) > 1`, `(count(load > 3) or vector(9)) < 4`, `(sum(up == 1 and load > 2) or vector(0)) < 3`,
+		`(count by (zone) (load > 3) or count by (zone) (up)) > 2`, `(count by (zone) (load > 3) or count by (zone) (up)) < 3`, `(sum(rate(requests[1m]) > 0.3) or vector(1)) > 0.5`,
+		`sum_over_time(count(load > 3)[1m:15s]) > 3`, `sum_over_time(count(load > 3)[1m:15s]) < 12`, `avg_over_time(count(load > 3)[1m:15s]) > 1`, `max_over_time(count(load > 3)[1m:15s]) < 4`,
+		`last_over_time(count(load > 3)[1m:15s]) > 1`, `min_over_time(count(load > 3)[1m:15s]) < 4`, `avg_over_time((up and on () count(load > 3))[1m:15s]) > 0`, `sum_over_time(sum(up == 1 and load > 2)[1m:15s]) < 10`,
 	} {
 		certainCount := 0
 		for seed := range uint64(20) {

@@ -158,11 +158,30 @@ func (in Inputs) ListTimedOutGaps() map[condition.GapKey]bool {
 	for _, input := range in.inputs {
 		for _, tracked := range input.groups {
 			for _, next := range tracked.gaps {
-				key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: next.Due, End: next.End}
+				key := input.getGapKey(next)
 				previous, found := isTimedOut[key]
 				isTimedOut[key] = next.firingProgressAt == timedOut && !next.isSilencedByFault && !input.IsAlerts && (previous || !found)
 			}
 		}
 	}
 	return isTimedOut
+}
+
+// ListSilencedGaps returns those of the silent series that a fault can have stopped.
+func (in Inputs) ListSilencedGaps() map[condition.GapKey]bool {
+	isSilenced := map[condition.GapKey]bool{}
+	for _, input := range in.inputs {
+		for _, tracked := range input.groups {
+			for _, next := range tracked.gaps {
+				if next.isSilencedByFault {
+					isSilenced[input.getGapKey(next)] = true
+				}
+			}
+		}
+	}
+	return isSilenced
+}
+
+func (i *trackedInput) getGapKey(next gap) condition.GapKey {
+	return condition.GapKey{Selector: i.Selector, MinAge: i.MinAge, Due: next.Due, End: next.End}
 }

@@ -49,7 +49,11 @@ type Moment struct {
 func (m *Moment) findLastRestoredStep(input *condition.Input) int64 {
 	last := int64(ruleset.MinTime)
 	for _, restore := range m.Restores {
-		if through := restore.NewestTime + input.MaxAge; through > last {
+		through := restore.NewestTime + input.MaxAge
+		if input.HasFixedTime {
+			through = math.MaxInt64
+		}
+		if through > last && (!input.HasFixedTime || input.FixedMinTime <= restore.NewestTime) {
 			if matchers, err := compiler.Parser().ParseMetricSelector(input.Selector); err != nil || restore.Labels.CanMatch(matchers) {
 				last = through
 			}
@@ -96,7 +100,11 @@ func (t *Tracker) Update(inputs []condition.Input, moment Moment, resumed Progre
 		if tracked.lastRestoredStep = max(tracked.lastRestoredStep, moment.findLastRestoredStep(&input)); tracked.lastRestoredStep > moment.SettledTime {
 			tracked.incompleteFrom = ruleset.MinTime
 		}
-		tracked.inputs = append(tracked.inputs, trackedInput{input, t.updateInput(&input, &moment, resumed)})
+		if !input.HasFixedTime {
+			tracked.inputs = append(tracked.inputs, trackedInput{input, t.updateInput(&input, &moment, resumed)})
+		} else if tracked.incompleteFrom == ruleset.MinTime { // Only a restore makes it wait.
+			tracked.inputs = append(tracked.inputs, trackedInput{input, &grouping{progress: Progress{AwaitedAfter: math.MaxInt64}}})
+		}
 	}
 	return tracked
 }
