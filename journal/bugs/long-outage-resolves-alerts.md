@@ -9,3 +9,12 @@
 - **Proof:** Only the `endsAt` of the last request decides. In one history, all nodes stop and return after that time, and the alert should have kept firing. In the other they never return, and it should end. The last request is the same in both, so a finite `endsAt` fails the first, and an infinite one the second. A model that did not write this proof checked it.
 - **Test:** `TestSurvivingNodeRenewsTheAlertsThatNobodyResends`, with a simulated clock. In one run with Alertmanager 0.25 and two of three nodes stopped, all six alerts were renewed after 25 minutes, and `Watchdog` was not. The limit is `TestFiringAlertIsValidForAnHour`.
 - **Cost:** In such an outage each node reads all of Alertmanager's alerts every 5 minutes, which a proxy must allow. A heartbeat alert that reads a series stays firing, beside the node's own alert.
+
+## The renewals were replaced
+
+- **Found by:** a model's review of the stated limits. The proof needs alerts to end if the cluster never returns, which no promise demands, while A1 forbids the false ends.
+- **Fix:** An alert of a rule with a selector is valid for 24 hours, the longest outage whose steps are caught up. That covers what the renewals did, also with no node running, so they are deleted.
+- **The lost ends** that had spoken against it, such as those of a cluster that a restore replaces, are handled the other way round. After each hour in which a node has seen the watermark advance at every minute, it ends the listed alerts of its current rules that nobody has sent for an hour. The external labels must have its values.
+- **Tests:** `TestFiringAlertOutlastsTwoHoursWithoutAnyNode` in `test/rules`, which restores the deleted expected failure; `TestOnlyADeadMansSwitchExpiresInAnOutageOfADay`; `TestWorkingClusterEndsTheAlertsThatNobodyResends`.
+- **Cost:** A heartbeat alert that reads a series outlives the cluster by 24 hours instead of one. So do the alerts of a cluster that is shut down for good, and those in an Alertmanager that is removed from the list. Each node lists Alertmanager's alerts once an hour.
+- **What remains:** An outage of over 24 hours.

@@ -7,4 +7,13 @@
 - **Rejected:** A threshold of `group_wait` alone, or a least factor of growth. A group that exists is flushed only every `group_interval`, so both leave firings without a page. A repeated page is the lesser error.
 - **Tests:** the last three scenarios of `internal/rules/alerting/testdata/corrections.txt`, and `TestCorrections`. Two scenarios had expected no notification for a lengthened firing.
 - **Cost:** A firing of under 5.5 minutes that has paged, and that late samples lengthen, can page again.
-- **What remains:** The original case paged in only 1 of 6 later runs, and in neither of the two on release 4df59eb5. The end of the short firing is resent every minute, and each resend makes Alertmanager create and flush its group, which then stays for up to 30 s. A start that joins it waits for `group_interval`, and a shorter firing never pages. Posting a resolved alert and then its start to Alertmanager 0.25 shows that. Prometheus resends ends too, but without the delay there would have been none. Keeping a repeated firing for a `group_interval` was not built: it would outlast its own inhibitor, and inhibit later alerts. `TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup` is the expected failure.
+
+## The resent end
+
+- **How it showed:** The original case still paged in only 1 of 6 runs, and later in 2 of 3 on release 518354f.
+- **Cause:** The end of the short firing was resent every minute, and each resend makes Alertmanager create and flush its group, which then stays for up to 30 s. A start that joins it waits for `group_interval`, and a shorter firing never pages. Posting a resolved alert and then its start to Alertmanager 0.25 shows that. Prometheus resends ends too, but without the delay there would have been none.
+- **Fix:** A resent end is only of use to an Alertmanager that has restarted, or that still has the alert. Within 10 s before a resend, the node reads Alertmanager's start time and its alerts of those names, and omits the other ends. If either request fails, all are resent.
+- **Rejected:** Keeping a repeated firing for a `group_interval`: it would outlast its own inhibitor, and inhibit later alerts. Omitting the ends of short firings without asking: the resends also repair an end that Alertmanager's clock took for a future one.
+- **Test:** `TestEndIsResentOnlyToAnAlertmanagerThatCanLackIt`.
+- **Cost:** Up to two `GET` requests every 5 s from a node whose rules have ended an alert in the last 15 minutes.
+- **What remains:** The group of the short firing itself stays for up to 30 s after its first flush. Holding a start for that time would hold the later changes of its rule too. `TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup` is the expected failure.

@@ -124,3 +124,15 @@ func TestPausedEvaluatorSendsNothingOld(t *testing.T) {
 		require.False(t, sent.Name() == "Flapping" && sent.StartsAt.UnixMilli() <= pausedStart, "%+v", sent)
 	}
 }
+
+func TestFiringAlertOutlastsTwoHoursWithoutAnyNode(t *testing.T) {
+	t.Parallel()
+	manager := startAlertmanager(t)
+	path := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Missing, expr: absent(missing)}, {alert: Watchdog, expr: vector(1)}]}]")
+	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": path, "alertmanager-url": manager.proxyURL})
+	harness.Import(t, cluster.URLs()[0], "load 1\n")
+	const outageDuration = 2 * time.Hour
+	for name, outlastsOutage := range map[string]bool{"Missing": true, "Watchdog": false} {
+		require.Equal(t, outlastsOutage, time.Until(manager.waitActive(t, name, 1)[0].EndsAt) > outageDuration, name)
+	}
+}

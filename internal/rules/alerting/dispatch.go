@@ -20,7 +20,7 @@ func (s *Service) newNotifier(config Config) *notifier.Notifier {
 		LimitChanges: s.ledger.changes.bindTenant(s.Config.Tenant), LimitEnds: s.ledger.endBytes.bindTenant(s.Config.Tenant),
 		GetSharedAlertmanagers: s.GetAlertmanagerURLs, GetExternalLabels: s.GetExternalLabels,
 		GetRuleSet: s.GetRuleSet, GetClock: func() time.Time { return s.GetClock() }, GetClusterTime: s.Config.GetClusterTime,
-		GetWatermark: s.progress.getWatermark, GetOutageDuration: s.getOutageDuration, NewAnnotator: s.newAnnotator, CheckClaims: s.checkClaims,
+		GetWatermark: s.progress.getWatermark, NewAnnotator: s.newAnnotator, CheckClaims: s.checkClaims,
 		HTTPClient: s.httpClient, Logger: s.Config.Logger, Registerer: s.Config.Registerer,
 	})
 }
@@ -29,16 +29,6 @@ func (s *Service) newAnnotator(ctx context.Context, maxBytes int) notifier.Annot
 	templates := s.newExpander(ctx)
 	templates.maxOutputBytes = min(maxBytes, maxTemplateBytes)
 	return templates.annotate
-}
-
-// getOutageDuration returns how long the watermark has stalled, or 0 unless the node's own alert fires.
-func (s *Service) getOutageDuration() time.Duration {
-	if len(s.incomplete.ListFiringKeys()) == 0 {
-		return 0
-	}
-	s.progress.mutex.Lock()
-	defer s.progress.mutex.Unlock()
-	return s.GetClock().Sub(s.progress.advancedAt)
 }
 
 // runDispatcher gives alerts to the notifier. It does not wait for evaluations,

@@ -27,11 +27,11 @@ func TestSurvivorWithoutRulesReportsTheOutage(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules      string
 		isDraining bool
-		expected   time.Duration
+		isReported bool
 	}{
-		"member":                {rulestest.FormatAlertRule("", ""), false, outage},
-		"draining":              {rulestest.FormatAlertRule("", ""), true, 0},
-		"cluster without rules": {"groups: []", false, 0},
+		"member":                {rulestest.FormatAlertRule("", ""), false, true},
+		"draining":              {rulestest.FormatAlertRule("", ""), true, false},
+		"cluster without rules": {"groups: []", false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := rulestest.NewFixture(t, test.rules)
@@ -44,16 +44,16 @@ func TestSurvivorWithoutRulesReportsTheOutage(t *testing.T) {
 			}
 			node.RunLoads(0, 2)
 			require.Empty(t, node.dispatch())
-			require.Zero(t, node.getOutageDuration())
+			require.Empty(t, node.incomplete.ListFiringKeys())
 
 			f.IsCutOff.Store(true)
 			f.AdvanceClock(outage)
 			require.Empty(t, node.dispatch())
-			require.Equal(t, test.expected, node.getOutageDuration())
+			require.Equal(t, test.isReported, len(node.incomplete.ListFiringKeys()) > 0)
 
 			node.isRemoved = func() bool { return true }
 			require.Empty(t, node.dispatch())
-			require.Zero(t, node.getOutageDuration(), "a removed node reports nothing")
+			require.Empty(t, node.incomplete.ListFiringKeys(), "a removed node reports nothing")
 		})
 	}
 }

@@ -15,9 +15,20 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 )
 
-// AlertValidity is how long Alertmanager keeps an alert firing without a
-// resend. An outage of all nodes that is shorter resolves no alert.
-const AlertValidity = time.Hour
+const (
+	// AlertValidity is how long an alert keeps firing without a resend while the cluster works. It is
+	// also the validity of the alert of a rule without a selector, which is a dead man's switch.
+	AlertValidity = time.Hour
+	// OutageValidity is the validity of the other alerts. It is the longest outage whose steps a rule catches up.
+	OutageValidity = ruleset.MaxBacklog * time.Millisecond
+)
+
+func getValidity(rule *ruleset.Rule) time.Duration {
+	if len(rule.Selectors) == 0 {
+		return AlertValidity
+	}
+	return OutageValidity
+}
 
 // PostableAlert is an alert of Alertmanager's API version 2.
 type PostableAlert struct {
@@ -88,7 +99,7 @@ func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxA
 		times := sent.shift.getPostedTimes(trueTimes, sent.isChange())
 		posted := PostableAlert{
 			Labels: sent.buildWithExternal(builder, sent.External), Annotations: sent.shift.addTrueTimes(annotate(sent.rule, &sent.Alert), trueTimes, times),
-			StartsAt: time.UnixMilli(times.startsAt).UTC(), EndsAt: time.UnixMilli(cmp.Or(times.endsAt, now+config.Validity.Milliseconds())).UTC(), GeneratorURL: link,
+			StartsAt: time.UnixMilli(times.startsAt).UTC(), EndsAt: time.UnixMilli(cmp.Or(times.endsAt, now+cmp.Or(config.Validity, getValidity(sent.rule)).Milliseconds())).UTC(), GeneratorURL: link,
 		}
 		encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
 		if count > 0 && len(body)+len(encoded)+1 > maxRequestBytes {

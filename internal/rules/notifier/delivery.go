@@ -16,6 +16,8 @@ type delivery struct {
 	outdated keySet
 	// resends holds the alerts that remain of the present resend.
 	resends keySet
+	// knownEnds holds the ends that the next resend omits, because the Alertmanager has them.
+	knownEnds keySet
 	// alertLimit is set after a failed request, and then bounds the next, which has no alert of another rule. Only the lane uses it.
 	alertLimit int
 }

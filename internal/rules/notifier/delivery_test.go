@@ -163,45 +163,79 @@ func TestEndResolvesNoEqualAlertOfAnotherRule(t *testing.T) {
 	}
 }
 
-// A limit: without a running node, only endsAt decides, and Alertmanager cannot tell an outage from a cluster that is gone.
-func TestFiringAlertIsValidForAnHour(t *testing.T) {
-	f := newFixture(t, 1, "High")
-	f.rules[0].toggleAlert("a", 0)
-	f.Dispatch()
-	f.waitForDelivery(0)
-	require.Equal(t, time.UnixMilli(origin).Add(time.Hour).UTC(), f.alertmanagers[0].takeReceived()[0].EndsAt)
+func TestOnlyADeadMansSwitchExpiresInAnOutageOfADay(t *testing.T) {
+	for name, validity := range map[string]time.Duration{"High": 24 * time.Hour, "Watchdog": time.Hour} {
+		f := newFixture(t, 1, name)
+		f.rules[0].toggleAlert("a", 0)
+		f.Dispatch()
+		f.waitForDelivery(0)
+		require.Equal(t, time.UnixMilli(origin).Add(validity).UTC(), f.alertmanagers[0].takeReceived()[0].EndsAt)
+	}
 }
 
-func TestSurvivingNodeRenewsTheAlertsThatNobodyResends(t *testing.T) {
-	f := newFixture(t, 1, "High", "Watchdog")
+func TestWorkingClusterEndsTheAlertsThatNobodyResends(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	f.set.ExternalLabels = map[string]string{"region": "eu"}
+	f.rules[0] = f.startRule(f.rules[0].rule)
 	target := f.alertmanagers[0]
-	for host := range 2 * renewalBatchSize {
+	for host := range 2 * abandonedBatchSize {
 		f.rules[0].toggleAlert(strconv.Itoa(host), 0)
 	}
-	f.rules[1].toggleAlert("watchdog", 0)
 	f.Dispatch()
 	f.waitForDelivery(0)
 	for _, sent := range target.takeReceived() {
 		target.listed = append(target.listed, gettableAlert{PostableAlert: sent, UpdatedAt: time.UnixMilli(origin)})
 	}
-	expected := target.listed[3].PostableAlert
-	target.listed[0].UpdatedAt = time.UnixMilli(origin).Add(25 * time.Minute)
+	expected := target.listed[4].PostableAlert
+	target.listed[0].UpdatedAt = time.UnixMilli(origin).Add(6 * time.Hour)
 	target.listed[1].GeneratorURL = "http://other.test/graph?g0.expr=up"
-	target.listed[2].Labels = labels.FromStrings("alertname", "Other")
-	target.listed[3].EndsAt = time.UnixMilli(origin).Add(2 * maxRenewalAge)
-	renewAfter := func(outage time.Duration) []PostableAlert {
-		f.outage = outage
-		f.seconds.Store(int64(outage.Seconds()))
-		require.NoError(t, f.getSender(0).renewAlerts(t.Context()))
+	target.listed[2].Labels = labels.FromStrings("alertname", "Other", "region", "eu")
+	target.listed[3].Labels = labels.FromStrings("alertname", "High", "region", "us")
+	var working workingSpan
+	var watermark int64
+	f.config.GetWatermark = func() int64 { return watermark }
+	runChecks := func(minuteCount int, isStalled bool) []PostableAlert {
+		for range minuteCount {
+			if f.seconds.Add(60); !isStalled {
+				watermark = f.getTime()
+			}
+			require.NoError(t, f.getSender(0).checkAbandonedAlerts(t.Context(), &working))
+		}
 		return target.takeReceived()
 	}
 
-	require.Empty(t, renewAfter(10*time.Minute))
-	renewed := renewAfter(30 * time.Minute)
-	require.Len(t, renewed, 2*renewalBatchSize-3, "not the recent alert, those of other senders, or the dead man's switch")
-	expected.EndsAt = time.UnixMilli(f.getTime()).Add(AlertValidity).UTC()
-	require.Equal(t, expected, renewed[0])
-	require.Empty(t, renewAfter(maxRenewalAge))
+	require.Empty(t, runChecks(59, false))
+	require.Empty(t, runChecks(120, true), "in an outage")
+	require.Empty(t, runChecks(59, false), "after an outage")
+	f.seconds.Add(7200)
+	require.Empty(t, runChecks(60, false), "after a pause of the node")
+	ended := runChecks(1, false)
+	require.Len(t, ended, 2*abandonedBatchSize-4, "not the recent alert, or those of other senders")
+	expected.EndsAt = time.UnixMilli(f.getTime()).Add(-ResendInterval).UTC()
+	require.Equal(t, expected, ended[0])
+}
+
+func TestEndIsResentOnlyToAnAlertmanagerThatCanLackIt(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	target := f.alertmanagers[0]
+	target.startedAt = time.UnixMilli(origin)
+	f.rules[0].toggleAlert("ended", 15, 30)
+	f.rules[0].toggleAlert("firing", 15)
+	f.dispatchAt(30)
+	resendAt := func(seconds int64, prepare func()) []string {
+		f.seconds.Store(seconds)
+		target.mutex.Lock()
+		prepare()
+		target.mutex.Unlock()
+		require.NoError(t, f.getSender(0).markKnownEnds(t.Context()))
+		return f.dispatchAt(seconds)
+	}
+
+	require.Equal(t, []string{"firing 15.."}, resendAt(120, func() {}))
+	listed := []gettableAlert{{PostableAlert: PostableAlert{Labels: labels.FromStrings("alertname", "High", "instance", "ended")}}}
+	require.Equal(t, []string{"ended 15..30", "firing 15.."}, resendAt(180, func() { target.listed = listed }), "it has the alert as firing")
+	require.Equal(t, []string{"firing 15.."}, resendAt(240, func() { target.listed = nil }))
+	require.Equal(t, []string{"ended 15..30", "firing 15.."}, resendAt(300, func() { target.startedAt = time.UnixMilli(f.getTime()) }), "it has restarted")
 }
 
 // BenchmarkDelivery sends a start or an end of each alert, including the receiver's decoding.

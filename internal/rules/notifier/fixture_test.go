@@ -37,6 +37,7 @@ type alertmanager struct {
 	received     []PostableAlert
 	listed       []gettableAlert
 	config       string
+	startedAt    time.Time
 	lastHeader   http.Header
 }
 
@@ -45,7 +46,7 @@ func (a *alertmanager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer a.mutex.Unlock()
 	var alerts []PostableAlert
 	if a.lastHeader = r.Header; r.URL.Path == "/api/v2/status" {
-		_ = json.NewEncoder(w).Encode(map[string]any{"config": map[string]string{"original": a.config}}) // The notifier then uses the defaults.
+		_ = json.NewEncoder(w).Encode(map[string]any{"config": map[string]string{"original": a.config}, "uptime": a.startedAt}) // The notifier then uses the defaults.
 		return
 	} else if r.Method == http.MethodGet {
 		_ = json.NewEncoder(w).Encode(a.listed) // The notifier reports a short reply.
@@ -86,7 +87,6 @@ type fixture struct {
 	*Notifier
 	t             testing.TB
 	seconds       atomic.Int64
-	outage        time.Duration
 	set           *ruleset.Set
 	alertmanagers []*alertmanager
 	rules         []*testRule
@@ -105,7 +105,7 @@ func newFixture(t testing.TB, alertmanagerCount int, ruleNames ...string) *fixtu
 	config := Config{
 		AlertBudget: 100_000, GetRuleSet: func() *ruleset.Set { return f.set }, GetClock: getClock, GetClusterTime: getClock, GetWatermark: f.getTime,
 		GetSharedAlertmanagers: func() []string { return f.set.AlertmanagerURLs }, GetExternalLabels: func() map[string]string { return f.set.ExternalLabels },
-		GetOutageDuration: func() time.Duration { return f.outage }, CheckClaims: func(context.Context, []Source) {},
+		CheckClaims: func(context.Context, []Source) {},
 		NewAnnotator: func(context.Context, int) Annotator {
 			return func(*ruleset.Rule, *Alert) labels.Labels { return labels.EmptyLabels() }
 		},

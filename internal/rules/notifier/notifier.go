@@ -49,8 +49,6 @@ type Config struct {
 	// GetClock schedules resends. GetClusterTime is the present time in a request.
 	GetClock, GetClusterTime func() time.Time
 	GetWatermark             func() int64
-	// GetOutageDuration returns how long the watermark has stalled, or 0 unless an alert of the node reports that.
-	GetOutageDuration func() time.Duration
 	// NewAnnotator returns the Annotator of one request, which truncates each annotation to at most maxBytes.
 	NewAnnotator func(ctx context.Context, maxBytes int) Annotator
 	// CheckClaims precedes each request, and retires those of its sources whose rules another node has taken over.

@@ -1,7 +1,6 @@
 package notifier
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"sync"
@@ -66,7 +65,7 @@ func (l *Log) getChange(sequence uint64) *Change { return &l.Changes[sequence-l.
 type OutboxConfig struct {
 	RuleID, AlertName string
 	Source            Source
-	// Validity is how long Alertmanager keeps an alert firing without a resend. It defaults to AlertValidity.
+	// Validity is how long Alertmanager keeps an alert firing without a resend. It defaults to OutageValidity or AlertValidity.
 	Validity time.Duration
 	// LinkPath follows Config.ExternalURL in the link of an alert. It defaults to a query of the rule's expression.
 	LinkPath string
@@ -94,7 +93,6 @@ type Outbox struct {
 
 // NewOutbox returns an empty outbox for Notifier.AddOutbox. external is the result of Notifier.GetExternalLabels.
 func NewOutbox(config OutboxConfig, external LabelSet) *Outbox {
-	config.Validity = cmp.Or(config.Validity, AlertValidity)
 	created := &Outbox{config: config, deliveries: map[*sender]*delivery{}}
 	created.Restore(NewLog(external))
 	return created
@@ -243,7 +241,7 @@ func (o *Outbox) setSenders(senders map[string]*sender) {
 	maps.DeleteFunc(o.deliveries, func(target *sender, _ *delivery) bool { return senders[target.name] != target })
 	for name, target := range senders {
 		if o.deliveries[target] == nil {
-			o.deliveries[target] = &delivery{outbox: o, sender: target}
+			o.deliveries[target] = &delivery{outbox: o, sender: target, knownEnds: keySet{}}
 			o.log.Cursors[name] = o.getCursor(target)
 		}
 	}

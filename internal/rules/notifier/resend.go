@@ -42,12 +42,13 @@ func (o *Outbox) startResend(firingKeys []serieskey.Hash, eventTime int64, now t
 	}
 	keys := slices.AppendSeq(firingKeys, maps.Keys(o.log.RecentEnds))
 	for target, pending := range o.deliveries {
-		if len(pending.resends) > 0 {
+		knownEnds := pending.knownEnds
+		if pending.knownEnds = (keySet{}); len(pending.resends) > 0 {
 			continue
 		}
 		pending.resends = make(keySet, len(keys))
 		for _, key := range keys {
-			if !o.hasUnsentChange(target, key) {
+			if !o.hasUnsentChange(target, key) && (!knownEnds[key] || o.log.RecentEnds[key] == nil) {
 				pending.resends[key] = true
 			}
 		}
@@ -58,7 +59,7 @@ func (o *Outbox) startResend(firingKeys []serieskey.Hash, eventTime int64, now t
 func (o *Outbox) expireEnds(eventTime int64) {
 	for key, ended := range o.log.RecentEnds {
 		isUnacknowledged := func(pending *delivery) bool { return pending.outdated[key] || pending.resends[key] }
-		if age := eventTime - ended.ResolvedAt; age > AlertValidity.Milliseconds() || age > ResolvedResendPeriod && !o.hasDelivery(isUnacknowledged) {
+		if age := eventTime - ended.ResolvedAt; age > OutageValidity.Milliseconds() || age > ResolvedResendPeriod && !o.hasDelivery(isUnacknowledged) {
 			o.stopResending(key)
 		}
 	}

@@ -37,14 +37,24 @@ const defaultGroupWait, defaultGroupInterval = model.Duration(30 * time.Second),
 // maxStatusBytes bounds the reply with Alertmanager's configuration.
 const maxStatusBytes = 8 << 20
 
+// alertmanagerStatus is a part of the status of Alertmanager's API version 2.
+type alertmanagerStatus struct {
+	Config    struct{ Original string }
+	StartedAt time.Time `json:"uptime"`
+}
+
+func (s *sender) readStatus(ctx context.Context) (status alertmanagerStatus, _ error) {
+	err := s.readReply(ctx, url.URL{Path: "status"}, func(body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, maxStatusBytes)).Decode(&status)
+	})
+	return status, err
+}
+
 // readRootRoute returns the zero route, which has Alertmanager's defaults, if that does not show its configuration.
 func (s *sender) readRootRoute(ctx context.Context) *route {
 	var config struct{ Route route }
-	_ = s.readReply(ctx, url.URL{Path: "status"}, func(body io.Reader) error {
-		var status struct{ Config struct{ Original string } }
-		err := json.NewDecoder(io.LimitReader(body, maxStatusBytes)).Decode(&status)
-		return cmp.Or(err, yaml.Unmarshal([]byte(status.Config.Original), &config))
-	})
+	status, _ := s.readStatus(ctx)
+	_ = yaml.Unmarshal([]byte(status.Config.Original), &config)
 	config.Route.parseMatchers()
 	return &config.Route
 }

@@ -57,7 +57,8 @@ func (n *Notifier) startSender(endpoint *url.URL) *sender {
 		s.lanes[i] = lane{sender: s, wake: make(chan struct{}, 1)}
 		n.tasks.Go(func() { s.lanes[i].run(ctx) })
 	}
-	n.tasks.Go(func() { s.runRenewals(ctx) })
+	n.tasks.Go(func() { s.runAbandonedAlertChecks(ctx) })
+	n.tasks.Go(func() { s.runEndChecks(ctx) })
 	n.tasks.Go(func() { s.runInhibitionChecks(ctx) })
 	return s
 }

@@ -25,7 +25,7 @@ func TestChangedPasswordAppliesToTheNextRequest(t *testing.T) {
 	}
 }
 
-func TestTenantRenewsOnlyItsOwnAlerts(t *testing.T) {
+func TestTenantEndsOnlyItsOwnAlerts(t *testing.T) {
 	f := newFixture(t, 1, "High")
 	f.config.Tenant = "a"
 	target := f.alertmanagers[0]
@@ -33,12 +33,10 @@ func TestTenantRenewsOnlyItsOwnAlerts(t *testing.T) {
 	f.Dispatch()
 	f.waitForDelivery(0)
 	own := gettableAlert{PostableAlert: target.takeReceived()[0], UpdatedAt: time.UnixMilli(origin)}
-	f.outage = 30 * time.Minute
-	f.seconds.Store(int64(f.outage.Seconds()))
 	for parameter, expectedCount := range map[string]int{"&tenant=a": 1, "&tenant=b": 0, "": 0} {
 		target.listed = []gettableAlert{own}
 		target.listed[0].GeneratorURL = strings.Replace(own.GeneratorURL, "&tenant=a", parameter, 1)
-		require.NoError(t, f.getSender(0).renewAlerts(t.Context()))
+		require.NoError(t, f.getSender(0).endAbandonedAlerts(t.Context(), own.UpdatedAt.Add(2*AlertValidity)))
 		require.Len(t, target.takeReceived(), expectedCount, parameter)
 		require.Equal(t, "a", target.getLastHeader().Get(tenant.Header))
 	}
