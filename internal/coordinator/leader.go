@@ -92,7 +92,7 @@ func (s *Service) runTerm(number uint64) error {
 	s.spawn(func() { s.inheritFreshness(term.ctx, previousAddress, state.Published.Number) })
 	driver := epoch.NewDriver(epoch.Config{
 		Address: s.config.Transport.Address(), Term: number, FirstRound: s.leadership.nextRound,
-		Retention: s.config.Retention, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,
+		Retention: s.config.Retention, RetentionBytes: s.config.RetentionBytes, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,
 	}, state, watermark.MonotonicNow(), s.GetClusterTime().UnixMilli())
 	s.leadership.term.Store(term)
 	defer s.leadership.term.Store(nil)

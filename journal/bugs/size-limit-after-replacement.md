@@ -28,3 +28,15 @@ Not changed: balancing tolerates a difference of 8% of the mean load, so a node 
 - **Rejected:** taking the largest replicas for the surplus, which needs no state. A node with one large partition would then have no limit in practice after gaining a small one.
 - **Test:** `TestSizeLimitRisesByTheBytesOfAGainedReplica`.
 - **Cost:** the files can exceed the limit by the gained bytes. The file has one more JSON field, which earlier releases ignore.
+
+## A lasting surplus
+
+- **Found by:** a model's reading of the code; see "Not changed" above.
+- **Showed as:** in the planner's simulation, with six nodes of which the fullest had 97% of the limit, 118 of 1,500 replacements left a node over it, by up to 17%. Its history then expires after an hour.
+- **Cause:** the planner balanced the sum of load and size, within a tolerance, and did not know the limit.
+- **Fix:** balancing fills no node beyond both 70% of the limit and the fullest node, or beyond the limit. A node over it gives a replica away, or swaps one for a smaller one, if that gains 2% of the limit.
+- **Rejected:** each node's own limit in its registration. A coordinator of an earlier release would drop the field, and the node would register for ever. The planner takes the coordinator's limit for all.
+- **Failed:** a least gain of 0.5% instead of 2%. It made 13% more moves, and left the same 2 of the 1,500 over the limit.
+- **Left:** those 2, by up to 1.3%, where no move or swap between two nodes helps. From 90% there are none, against 11; from 100% there are 19, by up to 4.4%, against 419. `TestReplacementCanNeedMoreThanASwapToFitTheSizeLimit` shows one.
+- **Test:** `TestBalancingLeavesNoNodeOverTheSizeLimit`, `TestReplacementLeavesNoNodeOverTheSizeLimit`.
+- **Cost:** 12% more moves in those replacements. Above 70% of the limit, nodes with equal bytes no longer exchange replicas for their load.

@@ -6,7 +6,8 @@
 //  1. replaces replicas on lost, draining and long-unreachable nodes, and reaches the replica count;
 //  2. in a large cluster, gives nodes a role and moves partitions off the dedicated ones;
 //  3. spreads each group over as many zones as possible;
-//  4. balances replicas by measured load and disk use, and then leaders by load.
+//  4. moves replicas off the nodes that exceed the size limit;
+//  5. balances replicas by measured load and disk use, and then leaders by load.
 //
 // Group 0 is the metadata group. It has its own replica count and no load.
 package allocation
@@ -88,6 +89,8 @@ type Cluster struct {
 	// IsBusy limits the balancing of replicas to filling underused nodes, such as new ones. Other
 	// moves would add snapshots to an overload, on loads that the overload has skewed.
 	IsBusy bool
+	// SizeLimit, unless it is 0, is the bytes of a node from which samples expire.
+	SizeLimit float64
 }
 
 // Move sets the desired voters of a group.
@@ -121,6 +124,9 @@ func ComputePlan(cluster Cluster) Plan {
 	p.assignRoles()
 	for group := range p.groups {
 		p.repairGroup(group)
+	}
+	if !p.needsRepair {
+		p.relieveFullNodes()
 	}
 	if !p.needsRepair && !cluster.IsLoadChanging {
 		p.balanceReplicas()
@@ -161,6 +167,7 @@ func AssignInitial(nodes []Node, partitionCount, replicaCount int) ([][]topology
 type nodeState struct {
 	Node
 	load, size, leaderLoad float64
+	diskBytes              float64
 	ledCount               int // of partitions
 	incoming, outgoing     int
 	groups                 []int
@@ -245,7 +252,7 @@ func newPlanner(cluster Cluster) *planner {
 		group := &p.groups[index]
 		group.Load, group.size = group.Load+fixedLoad, group.DiskBytes*sizePerByte
 		if index == 0 {
-			group.Load, group.size = 0, 0
+			group.Load, group.size, group.DiskBytes = 0, 0, 0
 		}
 		p.account(index, 1)
 		for _, id := range group.Desired {
@@ -264,6 +271,7 @@ func (p *planner) account(index, sign int) {
 	group := &p.groups[index]
 	for _, id := range group.Desired {
 		p.byID[id].load += float64(sign) * group.Load
+		p.byID[id].diskBytes += float64(sign) * group.DiskBytes
 		p.byID[id].size += float64(sign) * group.size
 		if !slices.Contains(group.Replicas, id) {
 			p.byID[id].incoming += sign

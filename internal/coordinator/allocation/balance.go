@@ -32,45 +32,61 @@ func computeSizePerByte(groups []Group, fixedLoad float64) float64 {
 func (p *planner) balanceReplicas() {
 	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() || node.holdsNoPartition })
 	slices.SortStableFunc(nodes, func(a, b *nodeState) int { return cmp.Compare(a.getUsage(), b.getUsage()) })
-	var destinations []*nodeState
 	meanLoad := 0.0
 	for _, node := range nodes {
 		meanLoad += node.load / float64(len(nodes))
 	}
-	zoneCounts, tolerance := map[string]int{}, balanceTolerance*meanLoad
-	for _, node := range nodes {
-		if p.cluster.IsBusy && node.load >= underusedLoad*meanLoad {
-			continue
-		}
-		if !node.Slow && node.incoming < maxRebalancesPerNode && zoneCounts[node.Zone] < maxDestinationsPerZone && len(destinations) < maxDestinations {
-			zoneCounts[node.Zone]++
-			destinations = append(destinations, node)
-		}
-	}
+	tolerance, maxBytes := balanceTolerance*meanLoad, p.getMaxBalancedBytes()
+	destinations := selectDestinations(slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool {
+		return p.cluster.IsBusy && node.load >= underusedLoad*meanLoad
+	}))
 	for _, source := range slices.Backward(nodes) {
 		for _, destination := range destinations {
 			if destination.incoming >= maxRebalancesPerNode || max(source.load-destination.load, source.size-destination.size) <= tolerance {
 				continue
 			}
-			if group := p.chooseGroupToMove(source, destination, tolerance); group != 0 {
-				p.addMove(group, append(withoutNode(p.groups[group].Desired, source.ID), destination.ID))
+			if group := p.chooseGroupToMove(source, destination, tolerance, maxBytes); group != 0 {
+				p.moveReplica(group, source, destination)
 			}
 		}
 	}
 }
 
-// chooseGroupToMove returns the partition group whose move best evens out two nodes, or 0.
-func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance float64) int {
+// selectDestinations returns the first nodes of each zone that can take a further replica.
+func selectDestinations(nodes []*nodeState) (destinations []*nodeState) {
+	zoneCounts := map[string]int{}
+	for _, node := range nodes {
+		if !node.Slow && node.incoming < maxRebalancesPerNode && zoneCounts[node.Zone] < maxDestinationsPerZone && len(destinations) < maxDestinations {
+			zoneCounts[node.Zone]++
+			destinations = append(destinations, node)
+		}
+	}
+	return destinations
+}
+
+// canMoveReplica reports whether a healthy group may replace source by destination.
+func (p *planner) canMoveReplica(index int, source, destination *nodeState) bool {
+	desired := p.groups[index].Desired
+	if destination.HasSlowStorage || !p.canJoin(destination, index, withoutNode(desired, source.ID)) {
+		return false
+	}
+	keepsZones := source.Zone == destination.Zone || p.countInZone(desired, destination.Zone) < p.countInZone(desired, source.Zone)
+	return keepsZones && p.isHealthy(index) && p.canStartMove(index)
+}
+
+func (p *planner) moveReplica(index int, source, destination *nodeState) {
+	p.addMove(index, append(withoutNode(p.groups[index].Desired, source.ID), destination.ID))
+}
+
+// chooseGroupToMove returns the partition group whose move best evens out two nodes, or 0. maxBytes, unless it is 0, bounds the destination.
+func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance, maxBytes float64) int {
 	loadGap, sizeGap := source.load-destination.load, source.size-destination.size
 	best, bestGain := 0, 0.0
 	for _, index := range source.groups {
 		group := &p.groups[index]
 		gain := group.Load*(loadGap-group.Load) + group.size*(sizeGap-group.size) // half the decrease of the sum of squares
-		if gain <= max(bestGain, tolerance*max(group.Load, group.size)) || destination.HasSlowStorage || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
-			continue
-		}
-		keepsZones := source.Zone == destination.Zone || p.countInZone(group.Desired, destination.Zone) < p.countInZone(group.Desired, source.Zone)
-		if keepsZones && p.isHealthy(index) && p.canStartMove(index) {
+		fitsLimit := maxBytes == 0 || group.DiskBytes == 0 || destination.diskBytes+group.DiskBytes <= maxBytes
+		if gain > max(bestGain, tolerance*max(group.Load, group.size)) && fitsLimit && p.canMoveReplica(index, source, destination) {
 			best, bestGain = index, gain
 		}
 	}

@@ -9,14 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// getDiskSpread returns the ratio of the highest to the lowest disk use of a node.
-func getDiskSpread(cluster *Cluster) float64 {
+func listDiskBytes(cluster *Cluster) []float64 {
 	diskBytes := make([]float64, len(cluster.Nodes))
 	for _, group := range cluster.Groups[1:] {
 		for _, id := range group.Replicas {
 			diskBytes[id-1] += group.DiskBytes
 		}
 	}
+	return diskBytes
+}
+
+// getDiskSpread returns the ratio of the highest to the lowest disk use of a node.
+func getDiskSpread(cluster *Cluster) float64 {
+	diskBytes := listDiskBytes(cluster)
 	return slices.Max(diskBytes) / slices.Min(diskBytes)
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	Retention    time.Duration
 	Lateness     time.Duration
 	ReplaceAfter time.Duration
+	// RetentionBytes is the size limit of this node, or 0. The placement assumes it for all.
+	RetentionBytes int64
 	// MaxPushedBytes, unless it is 0, bounds the deltas in the directives of one round. A node that
 	// gets none must fetch it.
 	MaxPushedBytes int

@@ -156,7 +156,7 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 func (d *Driver) describeCluster(now int64) allocation.Cluster {
 	cluster := allocation.Cluster{
 		ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter,
-		IsLoadChanging: d.observeLoad(now), IsBusy: now < d.busyUntil,
+		IsLoadChanging: d.observeLoad(now), IsBusy: now < d.busyUntil, SizeLimit: float64(d.config.RetentionBytes),
 	}
 	d.observeRequestRates(now)
 	d.observeCPU(now)
