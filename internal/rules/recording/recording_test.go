@@ -300,6 +300,29 @@ func TestCountOfARateOverRecordedGaugeHistogramsEqualsThatOverSamples(t *testing
 	}
 }
 
+// A rule reads its histograms with or without their buckets, whatever a query applies to its name.
+func TestQueryOfARecordedNameKeepsHowItsRuleReadsBuckets(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: rates, expr: 'rate(latency[1m])'}, {record: resets, expr: 'latency * resets(latency[1m])'},
+		{record: counts, expr: 'histogram_count(rate(latency[1m]))'}, {record: copy, expr: counts * 1}]}]`)
+	f.Publish(startTime - pane)
+	node := startNode(f)
+	for step := range int64(8) {
+		first, second := float64(step%2), float64(2*step+2)
+		f.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", "a"), startTime+step*pane, &histogram.FloatHistogram{
+			CounterResetHint: histogram.GaugeType, Count: first + second, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{first, second},
+		})
+		node.Advance(startTime + step*pane)
+	}
+	// A fixed time is never expanded.
+	fixedTime := fmt.Sprint(" @ ", node.Epoch().Watermark/1000)
+	for _, text := range []string{
+		"histogram_count(rates%s)", "histogram_count(sum(rates%s))", "histogram_avg(resets%s)", "sum(counts%s)", "sum(max_over_time(counts[30s]%s))",
+		"sum(counts%s offset 15s)", "sum(min_over_time(copy[30s]%s))", `count_values("value", copy%s)`, "sum(last_over_time((counts%s)[15s:15s]))",
+	} {
+		require.Equal(t, node.QueryInstant(fmt.Sprintf(text, fixedTime)), node.QueryInstant(fmt.Sprintf(text, "")), text)
+	}
+}
+
 func TestLabelAPIsListUnstoredSeries(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.RecordingRules)
 	node := startNode(f)

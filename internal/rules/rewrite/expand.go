@@ -88,8 +88,8 @@ type position struct {
 	isOpaque bool
 	// isRecordedOnly reports that a wildcard selector matches recorded names alone.
 	isRecordedOnly bool
-	// skipsBuckets is set where a selector may read histograms without their buckets.
-	skipsBuckets bool
+	// skipsBuckets is set where a selector may read histograms without their buckets, and keepsBuckets where none does.
+	skipsBuckets, keepsBuckets bool
 }
 
 // shift returns the position of the samples in a window that ends offset before each time of p.
@@ -112,14 +112,14 @@ func (e *expander) expand(expression parser.Expr, at position) parser.Expr {
 	case *parser.SubqueryExpr:
 		isUnbounded := node.Timestamp != nil || node.StartOrEnd != 0 || node.RangeExpr != nil || node.StepExpr != nil || node.OriginalOffsetExpr != nil
 		at = at.shift(node.OriginalOffset, node.Range, isUnbounded)
-		at.grid, at.needsOrder = node.Step.Milliseconds(), false
+		at.grid, at.needsOrder, at.keepsBuckets = node.Step.Milliseconds(), false, true
 		if at.grid == 0 {
 			at.grid = defaultSubqueryStep
 		}
 	case *parser.AggregateExpr:
 		// Ties in topk, and the rounding of deviations, follow the order of labels, the name included.
 		at.needsName = selectsRows(node) || node.Op == parser.STDDEV || node.Op == parser.STDVAR || slices.Contains(node.Grouping, model.MetricNameLabel)
-		at.needsOrder = false
+		at.needsOrder, at.keepsBuckets = false, at.keepsBuckets || node.Op == parser.COUNT_VALUES
 		if split := e.splitWildcardAggregation(node, at); split != nil {
 			return split
 		} else if node.Param == nil {
@@ -153,14 +153,24 @@ func (e *expander) expandCall(call *parser.Call, at position) parser.Expr {
 		at.needsName, at.isOpaque = false, at.isOpaque || getSelector(call.Args[0]) != nil
 	case compiler.PooledQuantileFunction:
 		at.isOpaque = true
-	case "histogram_count", "histogram_sum", "histogram_avg":
-		at.needsName, at.skipsBuckets = false, true
 	case "rate", "increase", "irate": // A subquery has the buckets, in which these would find further resets of a gauge histogram.
 		at.needsName, at.isOpaque = false, at.isOpaque || at.skipsBuckets && getSelector(call.Args[0]) != nil
+	case "histogram_quantile", "histogram_quantiles", "histogram_fraction", "histogram_stddev", "histogram_stdvar":
+		at.needsName, at.keepsBuckets = false, true
 	default:
-		at.needsName = false
+		at.needsName, at.skipsBuckets = false, at.skipsBuckets || isHistogramStatistic(call)
 	}
 	return replaceOperands(call, func(operand parser.Expr) parser.Expr { return e.expand(operand, at) })
+}
+
+func isHistogramStatistic(call *parser.Call) bool {
+	return call.Func.Name == "histogram_count" || call.Func.Name == "histogram_sum" || call.Func.Name == "histogram_avg"
+}
+
+// computesWithoutBuckets reports whether node may apply an operator to histograms that it has read without their buckets.
+func computesWithoutBuckets(node parser.Node) bool {
+	call, isCall := node.(*parser.Call)
+	return isCall && isHistogramStatistic(call) && getSelector(call.Args[0]) == nil || slices.ContainsFunc(parser.Children(node), computesWithoutBuckets)
 }
 
 // getSelector returns nil unless expression is an instant or a range selector.
@@ -208,7 +218,11 @@ func (e *expander) expandSelector(selector *parser.VectorSelector, window *parse
 	rules := e.find(selector.LabelMatchers)
 	names := groupCurrentRules(rules)
 	hasOtherNames := IsWildcard(selector.LabelMatchers) && !at.isRecordedOnly
-	if !e.canExpand(names, at) || hasOtherNames && window != nil {
+	// A subquery or an operator above would give the rule's selectors their buckets, and so change its values.
+	changesValues := func(member *Rule) bool {
+		return computesWithoutBuckets(member.Tree) && (at.keepsBuckets || !canOmitSubquery(member, selector, length, at) || at.needsOrder && canOrderRows(member.Tree))
+	}
+	if !e.canExpand(names, at) || hasOtherNames && window != nil || slices.ContainsFunc(rules, changesValues) {
 		for _, used := range rules {
 			e.Remaining = append(e.Remaining, Use{used, selector.LabelMatchers, at.minAge, at.maxAge + topology.LookbackDelta})
 		}
@@ -253,11 +267,18 @@ func (e *expander) canExpand(names [][]*Rule, at position) bool {
 		e.expandedBytes < maxExpandedBytes && e.depth < maxExpandedDepth && (len(names) == 1 || at.maxAge == at.minAge)
 }
 
+// canOmitSubquery reports whether the expression of member needs no subquery to stand for selector. Only a subquery
+// keeps an ancestor from removing the buckets that the rule's own selectors read.
+func canOmitSubquery(member *Rule, selector *parser.VectorSelector, length time.Duration, at position) bool {
+	return length == 0 && selector.OriginalOffset == 0 && at.grid%member.Interval == 0 && !at.skipsBuckets
+}
+
 // expandName returns the selector's series of one name: an instant vector, or a range vector of a positive length.
 func (e *expander) expandName(rules []*Rule, selector *parser.VectorSelector, length time.Duration, at position) parser.Expr {
 	interval := rules[0].Interval
-	isAligned := length == 0 && selector.OriginalOffset == 0 && at.grid%interval == 0
+	isAligned := canOmitSubquery(rules[0], selector, length, at)
 	inner := position{grid: interval, minAge: at.minAge, maxAge: at.maxAge}
+	inner.keepsBuckets = at.keepsBuckets || !isAligned || at.needsOrder && slices.ContainsFunc(rules, func(member *Rule) bool { return canOrderRows(member.Tree) })
 	if isAligned {
 		inner.grid = at.grid
 	} else if length == 0 {
