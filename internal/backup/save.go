@@ -161,21 +161,37 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 // saveSamples may overwrite samples, the newest of which is at newestTime.
 func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, options restoreOptions, newestTime int64) error {
 	err := s.announceWrite(ctx, options, newestTime)
+	ruleOutputCount := 0
 	if err == nil && options.isImport {
 		comparison := recording.ImportComparison{ReplicaLabels: s.config.Coordinator.GetReplicaLabels(), SkipsHistory: options.skipsHistory}
-		var hasRuleOutput bool
-		samples, hasRuleOutput, err = s.config.Rules.OmitRecordedSamples(ctx, samples, comparison)
-		options.hasWholeRuns = options.hasWholeRuns && !hasRuleOutput // The cluster's rules are no other source.
+		samples, ruleOutputCount, err = s.config.Rules.OmitRecordedSamples(ctx, samples, comparison)
 	}
 	if err == nil {
 		err = s.config.Rules.MarkImportedSamples(ctx, samples)
 	}
-	if err != nil || len(samples) == 0 {
+	if err != nil {
+		return err
+	} else if !options.hasWholeRuns {
+		return s.appendSamples(ctx, samples, options)
+	}
+	refusal := s.appendSamples(ctx, samples[:len(samples)-ruleOutputCount], options)
+	if refusal != nil && !errors.Is(refusal, ErrSamplesRefused) {
+		return refusal
+	}
+	options.hasWholeRuns = false // The cluster's rules are no other source.
+	if err := s.appendSamples(ctx, samples[len(samples)-ruleOutputCount:], options); err != nil && (refusal == nil || !errors.Is(err, ErrSamplesRefused)) {
 		return err
 	}
-	err = s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{
+	return refusal
+}
+
+func (s *Service) appendSamples(ctx context.Context, samples []ingest.Sample, options restoreOptions) error {
+	if len(samples) == 0 {
+		return nil
+	}
+	err := s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{
 		Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, HasWholeRuns: options.hasWholeRuns,
-		IsFromClient: options.isFromClient, LabelSettings: options.labelSettings,
+		IsFromClient: options.isFromClient, LabelSettings: options.labelSettings, LimitsBuckets: options.isImport,
 	})
 	if isRefusal(err) {
 		return ErrSamplesRefused.Errorf("%v", err)

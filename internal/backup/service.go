@@ -110,7 +110,7 @@ type Rules interface {
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
 	SkipLostAlertSteps(context.Context) error
 	MarkImportedSamples(context.Context, []ingest.Sample) error
-	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) (_ []ingest.Sample, hasRuleOutput bool, _ error)
+	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) (_ []ingest.Sample, ruleOutputCount int, _ error)
 	RefreshBoundaries(context.Context) error
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }

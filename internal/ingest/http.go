@@ -170,7 +170,7 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	}
 	defer request.release()
 	request.reservation.attempt = s.startAttempt(httpRequest)
-	request.batch.MaxHistogramBuckets = int(s.config.Limits.NodeMemoryBytes / memoryPerBucket)
+	request.limitBuckets()
 	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
 	request.reportOutcome(outcome.err)
 	request.recordTenantWrite(httpRequest.Context(), outcome.err)

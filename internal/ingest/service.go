@@ -193,6 +193,8 @@ type AppendOptions struct {
 	IsFromClient bool
 	// MayInterleave and HasWholeRuns are those of partition.Samples.
 	MayInterleave, HasWholeRuns bool
+	// LimitsBuckets refuses the native histograms that are too wide for a sender.
+	LimitsBuckets bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
 	BypassSeriesLimits bool
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
@@ -255,6 +257,9 @@ func (r *request) applyOptions(options AppendOptions) {
 	if options.ReplacesSamples {
 		r.flags |= partition.ReplacesSamples
 	}
+	if options.LimitsBuckets {
+		r.limitBuckets()
+	}
 	if options.BypassSeriesLimits {
 		r.flags |= store.BypassSeriesLimits
 	}
@@ -274,6 +279,10 @@ func (r *request) applyOptions(options AppendOptions) {
 			r.isRestore = r.cluster.ClusterVersion >= topology.ClusterVersion3
 		}
 	}
+}
+
+func (r *request) limitBuckets() {
+	r.batch.MaxHistogramBuckets = int(r.service.config.Limits.NodeMemoryBytes / memoryPerBucket)
 }
 
 // histogramPartDivisor leaves most of the write memory to senders during several concurrent calls of Append.

@@ -13,7 +13,7 @@
 - **Cause:** The partition compares with stored recorded points as with scrapes, and cannot see the computed ones.
 - **Fix:** The node that takes a page reads the cluster's own points of its recorded series, stored and computed, and omits each imported sample in a step that has one. It does the same for `ALERTS` and `ALERTS_FOR_STATE`. A stored point is the cluster's own if it is on the rule's grid and closely follows a sample of `panedb_rule_stored` or `panedb_rule_evaluated`.
 - **Wrong guess:** That was not enough. A model's independent test imported a series that the rule never wrote, at the rule's steps, and then at a shorter interval: the second import dropped 90 of 120 samples, and exited with 0. An import now saves the steps at which it writes, as `panedb_rule_imported`, and the stored points of those prove nothing. Nor do points of which the run is a superset, which covers clients and earlier releases (`TestImportDoesNotTakeEarlierImportedSamplesForThoseOfTheRules`).
-- **Order:** The same test imported the points of a job that the cluster lacked, together with their inputs. The rule computed that job only afterwards, so its unstored steps were doubled. The command now keeps the recent samples of recorded names in memory, and sends them after an epoch with all others (`TestImportOfARuleWithItsInputsDoublesNoUnstoredPoint`). Their units do not count as finished in the state file. `/api/v1/import` has no end of an import, so its requests still depend on their order (`TestImportedPointThatPrecedesItsInputsDoublesAnUnstoredStep`, an expected failure).
+- **Order:** The same test imported the points of a job that the cluster lacked, together with their inputs. The rule computed that job only afterwards, so its unstored steps were doubled. The command now keeps the recent samples of recorded names in memory, and sends them after an epoch with all others (`TestImportOfARuleWithItsInputsDoublesNoUnstoredPoint`). Their units do not count as finished in the state file. `/api/v1/import` has no end of an import, so its requests [needed another fix](imported-points-precede-their-inputs.md).
 - **Rejected:** Omitting every sample in the rule's time range. That drops the series of another site, which the cluster's rule never saw. Taking any stored point on the grid for the cluster's own drops the start of each unit of a source with aligned evaluations and a shorter interval.
 - **Tests:** `TestImportOfAServerWithTheSameRuleDoublesNoPoint`, `TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded`, `TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten`.
 - **Cost:** Up to three reads for each 1,024 imported series of a recorded name, or one for each write of history from before the cluster's rules and its last day. Not measured.

@@ -16,4 +16,12 @@
 - **Rejected:** negating the selectors in the rule's expression, which only works for one matcher, and also hides later writes. Hiding the samples in maintained summaries, whose caches would need a second key. Evaluating in the target, which may lack the rule, and whose own samples would count.
 - **Tests:** `TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion`, `TestRestoredPointsLackTheShareOfAPendingDeletion`.
 - **Cost:** while a deletion is pending, a backup gathers those inputs, for at most a minute for each tenant. Not measured. The raw read has one more optional field, at cluster version 7.
-- **Limit:** a rule whose inputs exceed `--query-max-memory`, or that minute, keeps the share, and the node logs its name. Failing or omitting it would lose more than it corrects. `TestBackupKeepsTheDeletedShareIfItsPreviewFails` is an expected failure.
+- **Limit:** a rule whose inputs exceed `--query-max-memory`, or that minute, keeps the share. Failing or omitting it would lose more than it corrects.
+
+## A failed preview was silent
+
+- **Found by:** a model's reading of that limit.
+- **Showed as:** the backup and the restore exited with 0, and only the node's log named the rule. A cluster before version 7 logged nothing.
+- **Fix:** the backup warns, and its manifest names the rule, as it does one whose points it omits. A restore into an empty cluster computes the right points. Any other restore names the rule, and exits with 1.
+- **Not fixed:** the values themselves. That needs the selection in maintained summaries, which is rejected above.
+- **Test:** `TestBackupNamesThePointsThatKeepTheDeletedShare`.

@@ -2,12 +2,14 @@ package backups
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/api"
 	"panedb/test/harness"
 )
 
@@ -48,4 +50,35 @@ func TestImportOfARuleWithItsInputsDoublesNoUnstoredPoint(t *testing.T) {
 	}
 	s.requireCommand(cluster, "import", harness.WriteFile(t, "history.om", text.String()+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state"))
 	require.Equal(t, map[string]float64{`{job="b"}`: 12}, harness.Query(t, cluster.URLs()[0], `count_over_time(job:load{job="b"}[3m])`, s.end))
+}
+
+// The file has no raw input. The requests of JSON lines have it last.
+func TestImportOfARecordedNameAndItsReaderDoublesNoUnstoredPoint(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rules := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: job:load, expr: sum by (job) (load)}, {record: job:double, expr: job:load * 2}]}]")
+	cluster := s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{rules}})
+	s.writeText(cluster, "anonymous", formatScrapes(`load{job="a"}`, s.end-5*minute, s.end+1))
+	s.queryTenant(cluster, "anonymous", "load", s.end)
+	var text strings.Builder
+	for _, name := range []string{"job:double", "job:load", "load"} {
+		var timestamps []string
+		for timestamp := s.end - 4*minute + 7000; timestamp < s.end; timestamp += minute / 4 {
+			if timestamps = append(timestamps, fmt.Sprint(timestamp)); name != "load" {
+				fmt.Fprintf(&text, "%s{job=\"file\"} 1 %d\n", name, timestamp/1000)
+			}
+		}
+		line := fmt.Sprintf(`{"metric":{"__name__":%q,"job":"lines"},"values":[1%s],"timestamps":[%s]}`, name, strings.Repeat(",1", len(timestamps)-1), strings.Join(timestamps, ","))
+		s.send(http.MethodPost, cluster.URLs()[0]+"/api/v1/import", line, "anonymous", api.TokenHeader, cluster.AdminToken)
+	}
+	s.requireCommand(cluster, "import", harness.WriteFile(t, "history.om", text.String()+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state"))
+	requireCounts := func() {
+		for _, name := range []string{"job:load", "job:double"} {
+			expected := map[string]float64{`{job="a"}`: 12, `{job="file"}`: 12, `{job="lines"}`: 12}
+			require.Equal(t, expected, harness.Query(t, cluster.URLs()[0], "count_over_time("+name+"[3m])", s.end), name)
+		}
+	}
+	requireCounts()
+	s.waitUntilStored(cluster, s.end)
+	requireCounts()
 }

@@ -58,6 +58,21 @@ func TestShortSeriesOfASecondServerAreNotImportedIntoThoseOfTheFirst(t *testing.
 	require.EqualValues(t, 8, countLoadSamples(t, cluster, start+minute+7000))
 }
 
+// The block also has a series of a name that the cluster records.
+func TestShortSeriesBesideRuleOutputAreNotImportedIntoThoseOfAnotherServer(t *testing.T) {
+	t.Parallel()
+	cluster, start := startWithRules(t, "{record: latency, expr: unused}", map[string]any{}), new(fleet).startBeforeNow(hour).start
+	requireImport(t, cluster, writeBlock(t, t.TempDir(), start, start+2*minute))
+	dataDirectory := t.TempDir()
+	writeBlock(t, dataDirectory, start+7000, start+2*minute)
+	require.NoError(t, os.Mkdir(filepath.Join(dataDirectory, "wal"), 0o700))
+	output, err := runImport(t, cluster, dataDirectory)
+	require.Error(t, err)
+	require.Contains(t, output, "import-sources-merge: 4 refused")
+	require.EqualValues(t, 4, countLoadSamples(t, cluster, start+minute))
+	require.Equal(t, map[string]float64{"{}": 2}, harness.Query(t, cluster.URLs()[0], "count_over_time(latency[1h])", start+minute))
+}
+
 func TestOverlappingBlocksOfOneServerAreImportedWhole(t *testing.T) {
 	t.Parallel()
 	cluster, start, directory := startSingleNode(t), new(fleet).startBeforeNow(day).start, t.TempDir()

@@ -8,12 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/api"
-	"panedb/internal/ingest/jsonlines"
 	"panedb/test/harness"
 )
 
@@ -43,22 +39,4 @@ func TestLimitOfComplexityNamesNoFlag(t *testing.T) {
 	reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?"+url.Values{"query": {text}}.Encode(), "")
 	require.Contains(t, reply.Body, "query-too-complex")
 	expectBug(t, true, false, strings.Contains(reply.Body, "--"))
-}
-
-// A hundred such histograms of one series exceed the memory limit.
-func TestAdminImportAdmitsHistogramsOfAnyWidth(t *testing.T) {
-	t.Parallel()
-	const bucketCount = 100_000
-	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1, "memory-limit": 256 << 20})
-	sample := &histogram.FloatHistogram{Schema: 8, PositiveSpans: []histogram.Span{{Length: bucketCount}}, PositiveBuckets: make([]float64, bucketCount)}
-	line := jsonlines.AppendSeries(nil, []byte(`{"__name__":"wide"}`), promql.Series{Histograms: []promql.HPoint{{T: time.Now().Add(-time.Hour).UnixMilli(), H: sample}}})
-	var reply harness.Reply
-	harness.WaitUntil(t, func() (err error) {
-		reply, err = harness.Send(http.MethodPost, cluster.URLs()[0]+"/api/v1/import", string(line), api.TokenHeader, cluster.AdminToken)
-		if err == nil && reply.Status == http.StatusServiceUnavailable {
-			err = fmt.Errorf("status 503: %s", reply.Body)
-		}
-		return err
-	})
-	expectBug(t, http.StatusBadRequest, http.StatusNoContent, reply.Status)
 }

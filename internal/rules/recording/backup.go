@@ -21,8 +21,8 @@ import (
 	"panedb/internal/topology"
 )
 
-// ErrPointsOmitted reports recorded names whose unstored points no query can compute within its limits.
-var ErrPointsOmitted = errors.New("the newest points of some recording rules are omitted, and queries of them fail too")
+// ErrPointsOmitted reports recorded names whose unstored points no query can compute within its limits, or only with the share of a pending deletion.
+var ErrPointsOmitted = errors.New("the final values of the newest points of some recording rules are omitted")
 
 // BackupState is what determines the recorded points of an epoch, besides its samples. Backups hold it as JSON.
 type BackupState struct {
@@ -33,6 +33,8 @@ type BackupState struct {
 	// Deletions holds the pending ones, by ascending ID. DeletedPoints selects the recorded points that they remove.
 	Deletions     []Deletion    `json:"deletions,omitempty"`
 	DeletedPoints []SampleRange `json:"deletedPoints,omitempty"`
+	// ImportedTimes is the document importedTimesKey.
+	ImportedTimes map[string]int64 `json:"importedTimes,omitempty"`
 }
 
 // OpenBackup returns an epoch that holds every sample acknowledged before the call, and its state.
@@ -78,7 +80,7 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 }
 
 func (s *Service) describeEpoch(ctx context.Context, published topology.Published, set *ruleset.Set, deletions []Deletion) (BackupState, error) {
-	state := BackupState{Namespaces: set.Namespaces, Deletions: deletions}
+	state := BackupState{Namespaces: set.Namespaces, Deletions: deletions, ImportedTimes: *s.importedTimes.getValue()}
 	if published.Watermark == 0 || len(set.Recordings) == 0 {
 		return state, nil
 	}
@@ -150,10 +152,12 @@ func (s *Service) visitPointsThrough(ctx context.Context, published topology.Pub
 	var omitted []string
 	for i := 0; through != 0 && i < len(set.RecordedNames); i++ {
 		name := set.RecordedNames[i]
-		if err := s.visitPointsOfName(ctx, previewCtx, published, set, set.Recordings[name], through, visit); isOverQueryLimit(err) {
-			omitted = append(omitted, name+": "+err.Error())
+		if hasDeletedShare, err := s.visitPointsOfName(ctx, previewCtx, published, set, set.Recordings[name], through, visit); isOverQueryLimit(err) {
+			omitted = append(omitted, name+": queries of its points fail too: "+err.Error())
 		} else if err != nil {
 			return err
+		} else if hasDeletedShare {
+			omitted = append(omitted, name+": its points keep the share of a pending deletion, until a backup after the end of that")
 		}
 	}
 	if len(omitted) > 0 {
@@ -180,12 +184,14 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 	return oldest, nil
 }
 
-func (s *Service) visitPointsOfName(ctx, previewCtx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) error {
+// visitPointsOfName reports whether any result of readPreviewedPoints hasDeletedShare.
+func (s *Service) visitPointsOfName(ctx, previewCtx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) (hasDeletedShare bool, _ error) {
 	after, err := s.getOldestBoundary(ctx, published, recorded)
 	for length := int64(maxStoreRange); err == nil && after < through; {
 		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
 		var points []summary.Series
-		if points, err = s.readPreviewedPoints(ctx, previewCtx, published, set, recorded, selection); err == nil && len(points) > 0 {
+		var keepsShare bool
+		if points, keepsShare, err = s.readPreviewedPoints(ctx, previewCtx, published, set, recorded, selection); err == nil && len(points) > 0 {
 			var stored []summary.Series
 			stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 			points = ruleeval.RemoveStoredSamples(points, stored)
@@ -200,8 +206,8 @@ func (s *Service) visitPointsOfName(ctx, previewCtx context.Context, published t
 		if errors.Is(err, budget.ErrExhausted) && length > topology.PaneWidth {
 			length, err = length/2, nil
 		} else {
-			after += length
+			after, hasDeletedShare = after+length, hasDeletedShare || keepsShare
 		}
 	}
-	return err
+	return hasDeletedShare, err
 }

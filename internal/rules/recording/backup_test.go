@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -9,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/summary"
 	"panedb/internal/tenant"
@@ -129,18 +130,26 @@ func TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion(t *testing.T
 	require.Equal(t, expected, actual)
 }
 
-// This is an expected failure. An expired preview stands for one that exceeds the limits of a query.
-func TestBackupKeepsTheDeletedShareIfItsPreviewFails(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, sumRule))
+// The preview gathers the raw inputs, which a query of the rule does not.
+func TestBackupNamesThePointsThatKeepTheDeletedShare(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum(load)}, {record: unrelated, expr: vector(1)}]}]`))
 	node.Write("load", "b", startTime, 10)
 	node.WriteSteps(0, 4)
 	require.False(t, node.commitDeletion(`{instance="b"}`))
 	node.WriteSteps(5, 8)
-	previewCtx, cancel := node.newPreviewContext(t.Context())
-	cancel()
-	set := node.GetRuleSet()
-	selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher("r")}}, MinTime: startTime + 8*pane, MaxTime: startTime + 8*pane}
-	points, err := node.readPreviewedPoints(t.Context(), previewCtx, node.GetPublished(), set, set.Recordings["r"], selection)
-	require.NoError(t, err)
-	require.Equal(t, []float64{11}, points[0].Values, "the correct value is 1")
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Engine, Intercept: func(ctx context.Context, _ []query.BatchQuery) error {
+		if len(getPreview(ctx)) > 0 {
+			return query.ErrMemoryLimit.Errorf("injected failure")
+		}
+		return nil
+	}}
+	lastValues := map[string]float64{}
+	err := node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
+		lastValues[points[0].Labels.Get("__name__")] = points[0].Values[len(points[0].Values)-1]
+		return nil
+	})
+	require.ErrorIs(t, err, ErrPointsOmitted)
+	require.ErrorContains(t, err, "r: its points keep the share of a pending deletion")
+	require.NotContains(t, err.Error(), "unrelated")
+	require.Equal(t, map[string]float64{"r": 11, "unrelated": 1}, lastValues)
 }

@@ -34,27 +34,24 @@ func getPreview(ctx context.Context) deletionPreview {
 // newPreviewContext returns a context for readPreviewedPoints.
 func (s *Service) newPreviewContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	preview := deletionPreview(slices.DeleteFunc(s.deletions.getValue().listPending(s.Config.Tenant), func(pending Deletion) bool { return !pending.HasBegun }))
-	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion7 {
-		preview = nil
-	}
 	return context.WithTimeout(context.WithValue(ctx, previewKey{}, preview), maxPreviewDuration)
 }
 
 // readPreviewedPoints is readUnstoredPoints for one name, as if the pending deletions had ended. If that exceeds
-// the limits of a query, or the time of previewCtx, it returns the points that queries show.
-func (s *Service) readPreviewedPoints(ctx, previewCtx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, selection summary.Selection) ([]summary.Series, error) {
+// the limits of a query, or the time of previewCtx, and before topology.ClusterVersion7, it returns the points that queries show, and hasDeletedShare.
+func (s *Service) readPreviewedPoints(ctx, previewCtx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, selection summary.Selection) (points []summary.Series, hasDeletedShare bool, err error) {
 	preview := getPreview(previewCtx)
-	if slices.ContainsFunc(recorded.Rules, func(member *ruleset.Rule) bool { return preview.findHiddenID(member, selection.MaxTime) != 0 }) {
-		err := previewCtx.Err()
-		if err == nil {
-			var points []summary.Series
+	hasDeletedShare = slices.ContainsFunc(recorded.Rules, func(member *ruleset.Rule) bool { return preview.findHiddenID(member, selection.MaxTime) != 0 })
+	if hasDeletedShare {
+		if err = previewCtx.Err(); err == nil && s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion7 {
 			if points, err = s.readUnstoredPoints(previewCtx, published, set, selection); err == nil {
-				return points, nil
+				return points, false, nil
 			}
 		}
 		s.Config.Logger.Warn("The backup has recorded points with the share of a pending deletion", "name", recorded.Name, "err", err)
 	}
-	return s.readUnstoredPoints(ctx, published, set, selection)
+	points, err = s.readUnstoredPoints(ctx, published, set, selection)
+	return points, hasDeletedShare && len(points) > 0, err
 }
 
 // findHiddenID returns the last deletion that a step of a rule is stored without, among those that it can read, or 0.

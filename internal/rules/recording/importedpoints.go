@@ -63,12 +63,12 @@ type importedStep struct {
 type ruleOutput struct{ metricName, alertName string }
 
 // OmitRecordedSamples returns samples without those that fall into a step at which a rule has written their series. It precedes
-// their write, and reuses the slice. hasRuleOutput reports that a rule can write the series of any.
-func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison ImportComparison) (_ []ingest.Sample, hasRuleOutput bool, _ error) {
+// their write, and reuses the slice. The last ruleOutputCount of the result are those whose series a rule can write.
+func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison ImportComparison) (_ []ingest.Sample, ruleOutputCount int, _ error) {
 	set := s.GetRuleSet()
 	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
 	if err != nil || published.Watermark == 0 || len(set.AllRules) == 0 {
-		return samples, false, err
+		return samples, 0, err
 	}
 	runsByOutput := map[ruleOutput][]importedRun{}
 	for start, end := 0, 0; start < len(samples); start = end {
@@ -85,9 +85,10 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		}
 	}
 	if hasRun, err := s.haveRulesRun(ctx, published, slices.Concat(slices.Collect(maps.Values(runsByOutput))...)); err != nil || !hasRun {
-		return samples, false, err
+		return samples, 0, err
 	}
-	isOmitted, importedSteps := make([]bool, len(samples)), map[importedStep]bool{}
+	isOmitted, isRuleOutput, importedSteps, newestTimes := make([]bool, len(samples)), make([]bool, len(samples)), map[importedStep]bool{}, importedTimes{}
+	var markers []ingest.Sample
 	for output, all := range runsByOutput {
 		rules := slices.DeleteFunc(slices.Clone(set.AllRules), func(member *ruleset.Rule) bool {
 			return member.Name != cmp.Or(output.alertName, output.metricName) || member.IsRecording != (output.alertName == "")
@@ -95,11 +96,16 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		if len(rules) == 0 {
 			continue
 		}
-		hasRuleOutput = true
+		includesUnstored, boundary := rules[0].IsRecording && !comparison.SkipsHistory, int64(0)
+		if includesUnstored {
+			if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[output.metricName]); err != nil {
+				return nil, 0, err
+			}
+		}
 		for runs := range slices.Chunk(all, maxComparedSeries) {
-			own, err := s.readOwnPoints(ctx, published, set, rules, runs, rules[0].IsRecording && !comparison.SkipsHistory)
+			own, err := s.readOwnPoints(ctx, published, set, rules, runs, includesUnstored)
 			if err != nil {
-				return nil, false, err
+				return nil, 0, err
 			}
 			for _, run := range runs {
 				points := own[run.labels.String()]
@@ -107,6 +113,7 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 					points = nil
 				}
 				for index, sample := range run.samples {
+					isRuleOutput[run.start+index] = true
 					isOmitted[run.start+index] = slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
 						step := findOwnStep(published, member, sample.Timestamp)
 						return points[step] && step > member.Since && (member.Until == 0 || step <= member.Until)
@@ -115,26 +122,34 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 						importedSteps[importedStep{rules[0].Name, sample.Timestamp}] = true
 					}
 				}
+				if includesUnstored && s.hasVersion8() {
+					for _, marker := range s.listImportMarkers(run, isOmitted[run.start:], rules, own[run.labels.String()], boundary) {
+						markers, newestTimes[output.metricName] = append(markers, marker), max(newestTimes[output.metricName], marker.Timestamp)
+					}
+				}
 			}
 		}
 	}
-	var markers []ingest.Sample
 	for step := range importedSteps {
 		markers = append(markers, ruleeval.NewMarker(importedMetric, step.ruleName, step.time, 1))
 	}
 	slices.SortFunc(markers, func(a, b ingest.Sample) int {
 		return cmp.Or(labels.Compare(a.Labels, b.Labels), cmp.Compare(a.Timestamp, b.Timestamp))
 	})
-	if err := s.SaveSamples(ctx, markers); err != nil {
-		return nil, false, err
+	if err := s.raiseImportedTimes(ctx, published, newestTimes); err != nil {
+		return nil, 0, err
+	} else if err := s.SaveSamples(ctx, markers); err != nil {
+		return nil, 0, err
 	}
-	kept := samples[:0]
+	kept, ruleOutput := samples[:0], []ingest.Sample(nil)
 	for index, sample := range samples {
-		if !isOmitted[index] {
+		if !isRuleOutput[index] {
 			kept = append(kept, sample)
+		} else if !isOmitted[index] {
+			ruleOutput = append(ruleOutput, sample)
 		}
 	}
-	return kept, hasRuleOutput, nil
+	return append(kept, ruleOutput...), len(ruleOutput), nil
 }
 
 // haveRulesRun reports whether any rule may have a step near the times of runs. It spares older history the reads of each name.
@@ -160,7 +175,8 @@ func findOwnStep(published topology.Published, member *ruleset.Rule, time int64)
 // readOwnPoints returns, by the text of their labels, the times near runs at which rules, of one ruleOutput, have written a value.
 func (s *Service) readOwnPoints(ctx context.Context, published topology.Published, set *ruleset.Set, rules []*ruleset.Rule, runs []importedRun, includesUnstored bool) (map[string]map[int64]bool, error) {
 	selection := selectRuns(runs)
-	selection.Tenant, selection.MaxTime = s.Config.Tenant, min(selection.MaxTime, published.Watermark)
+	maxInterval := slices.MaxFunc(rules, func(a, b *ruleset.Rule) int { return cmp.Compare(a.StepInterval, b.StepInterval) }).StepInterval
+	selection.Tenant, selection.MaxTime = s.Config.Tenant, min(min(selection.MaxTime, published.Watermark)+maxInterval, published.Watermark)
 	oldestTime, since, markerMetric, markerKeys := selection.MinTime, int64(math.MaxInt64), ruleeval.EvaluatedMetric, []string(nil)
 	for _, member := range rules {
 		selection.MinTime, since, markerKeys = min(selection.MinTime, findOwnStep(published, member, oldestTime)), min(since, member.Since), append(markerKeys, member.RuleID)

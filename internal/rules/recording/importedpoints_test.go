@@ -50,9 +50,9 @@ func TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten(t *testing.T) 
 		samples = append(samples, ingest.Sample{Labels: labels.FromStrings("__name__", "ALERTS", "alertname", "High", "alertstate", "firing", "instance", "a"), Timestamp: startTime + step*pane + 7000})
 	}
 	expected := []ingest.Sample{samples[0], samples[1], samples[5], samples[6]}
-	kept, hasRuleOutput, err := node.OmitRecordedSamples(t.Context(), samples, ImportComparison{})
+	kept, ruleOutputCount, err := node.OmitRecordedSamples(t.Context(), samples, ImportComparison{})
 	require.NoError(t, err)
-	require.Equal(t, []any{expected, true}, []any{kept, hasRuleOutput})
+	require.Equal(t, []any{expected, len(expected)}, []any{kept, ruleOutputCount})
 }
 
 func TestImportOmitsThePointsOfStepsThatAreDaysOld(t *testing.T) {

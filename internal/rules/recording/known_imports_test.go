@@ -34,16 +34,3 @@ func TestImportDoesNotRecognizeRestoredPoints(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, kept, 1, "the correct count is 0")
 }
-
-// The requests of /api/v1/import have no common end, after which the first could be compared.
-func TestImportedPointThatPrecedesItsInputsDoublesAnUnstoredStep(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
-	node.WriteSteps(0, 8)
-	kept, _, err := node.OmitRecordedSamples(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "r", "instance", "b"), Timestamp: startTime + 7000}}, ImportComparison{})
-	require.NoError(t, err)
-	for _, sample := range append(kept, ingest.Sample{Labels: labels.FromStrings("__name__", "load", "instance", "b"), Timestamp: startTime}) {
-		node.AppendWithFlags(sample.Labels, sample.Timestamp, 1, store.BypassLateness|store.Imported)
-	}
-	node.WriteSteps(9, 9)
-	require.Equal(t, []float64{3}, node.QueryAt(`count_over_time(r{instance="b"}[30s])`, startTime+pane), "the correct count is 2")
-}

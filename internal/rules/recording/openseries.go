@@ -105,7 +105,7 @@ func findLastRecorder(recorded *ruleset.Recording, member *ruleset.Rule, series 
 	return last, true
 }
 
-// completePoints returns the samples of member at times: those of computed, which matchers select, and the stale markers of listOpenSeries.
+// completePoints returns the samples of member at times: those of computed, which matchers select, but see omitReplacedPoints, and the stale markers of listOpenSeries.
 func (s *Service) completePoints(ctx context.Context, published topology.Published, member *ruleset.Rule, matchers []*labels.Matcher, computed ruleeval.RulePoints, times ruleset.TimeRange) ([]summary.Series, error) {
 	boundary, err := s.GetBoundary(ctx, published, member)
 	if err != nil {
@@ -124,6 +124,9 @@ func (s *Service) completePoints(ctx context.Context, published topology.Publish
 			series.Timestamps[0], series.Values[0] = next, matrix.Absent
 		}
 		computed.Series = ruleeval.MergeSeries(open, computed.Series)
+	}
+	if computed.Series, err = s.omitReplacedPoints(ctx, published, member, matchers, computed.Series, times); err != nil {
+		return nil, err
 	}
 	return s.applyFrozenSteps(ctx, published, member, matchers, computed, times)
 }

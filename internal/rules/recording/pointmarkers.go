@@ -20,7 +20,7 @@ import (
 
 // PointMetric has a sample for each stored point of which later steps need a fact that the samples do not hold. If its
 // RuleLabel is a result of getDelayKey, that is the query offset of the point. If it is a recorded name, the point was
-// the newest of its series, and is deleted. For getOpenKey see markOpenSeries. See also listDeltaMarkers. Backups hold these samples.
+// the newest of its series, and is deleted. See also markOpenSeries, listDeltaMarkers and listImportMarkers. Backups hold these samples.
 const PointMetric = topology.PointMarkerMetric
 
 func getDelayKey(member *ruleset.Rule) string {

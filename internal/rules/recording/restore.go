@@ -135,6 +135,9 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 			oldestUnstored = min(oldestUnstored, boundary)
 		}
 	}
+	if err == nil {
+		err = s.raiseImportedTimes(ctx, published, restore.Source.ImportedTimes)
+	}
 	if err != nil {
 		return err
 	}

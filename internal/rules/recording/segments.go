@@ -155,6 +155,9 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 		}
 		excludeThrough(max(member.Since, member.Recorded.EndTime), "reload")
 		excludeThrough(max(member.FrozenThrough, set.Start.Names[member.Name].Boundary+topology.LookbackDelta), "import-or-deletion")
+		if replacedTime := s.getLastReplacedTime(member); replacedTime != 0 { // The next step follows a replaced point.
+			excludeThrough(replacedTime+member.StepInterval, "import-or-deletion")
+		}
 		for _, frozen := range member.Frozen {
 			if frozen.DeletedThrough != 0 { // A point before minTime can have lost its stale marker, and is then read for LookbackDelta.
 				excludeThrough(frozen.MinTime+topology.LookbackDelta, "import-or-deletion")

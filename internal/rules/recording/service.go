@@ -39,6 +39,7 @@ type Service struct {
 	failedCalls, failedReports failedCallTable
 	restores                   document[restoreLeases]
 	inputAges                  document[metadata.RuleInputAges]
+	importedTimes              document[importedTimes]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -79,6 +80,7 @@ func New(env *ruleeval.Environment) *Service {
 		deletionLog:    document[deletionLog]{cluster: config.Cluster, key: deletionLogKey},
 		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
 		inputAges:      document[metadata.RuleInputAges]{cluster: env.SharedCluster, key: metadata.RuleInputAgesKey},
+		importedTimes:  document[importedTimes]{cluster: config.Cluster, key: importedTimesKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
@@ -136,4 +138,8 @@ func (s *Service) hasVersion3() bool {
 func (s *Service) hasVersion6() bool {
 	cluster := s.Config.Cluster.Map()
 	return cluster != nil && cluster.ClusterVersion >= topology.ClusterVersion6
+}
+
+func (s *Service) hasVersion8() bool {
+	return s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion8
 }

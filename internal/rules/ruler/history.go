@@ -137,7 +137,7 @@ func (r *Ruler) MarkImportedSamples(ctx context.Context, samples []ingest.Sample
 }
 
 // OmitRecordedSamples is recording.Service.OmitRecordedSamples.
-func (r *Ruler) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison recording.ImportComparison) ([]ingest.Sample, bool, error) {
+func (r *Ruler) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison recording.ImportComparison) ([]ingest.Sample, int, error) {
 	return r.getService(ctx).OmitRecordedSamples(ctx, samples, comparison)
 }
 

@@ -1,0 +1,87 @@
+package recording
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/store"
+)
+
+// importSteps does what package backup does for one write, with a sample 7 s after every stride-th step from first to last.
+func (n *testNode) importSteps(name, instance string, first, last, stride int64, value float64) {
+	var samples []ingest.Sample
+	for step := first; step <= last; step += stride {
+		samples = append(samples, ingest.Sample{Labels: labels.FromStrings("__name__", name, "instance", instance), Timestamp: startTime + step*pane + 7000, Value: value})
+	}
+	kept, _, err := n.OmitRecordedSamples(n.T.Context(), samples, ImportComparison{})
+	require.NoError(n.T, err)
+	for _, sample := range kept {
+		n.AppendWithFlags(sample.Labels, sample.Timestamp, sample.Value, store.BypassLateness|store.Imported)
+	}
+	n.Publish(n.Epoch().Watermark)
+}
+
+// The requests of /api/v1/import come in any order. The last rule reads its own output.
+func TestImportedPointsDoubleNoStepInAnyOrder(t *testing.T) {
+	const ruleFile = `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}, {record: reader, expr: r * 1},
+		{record: latch, expr: max by (instance) (latch or reader)}]}]`
+	names := []string{"r", "reader", "latch"}
+	for _, order := range [][]string{{"latch", "reader", "r", "load"}, {"r", "load", "reader", "latch"}, {"reader", "r", "latch"}, {"load", "r", "reader", "latch"}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			node := startNode(rulestest.NewFixture(t, ruleFile))
+			node.WriteSteps(0, 24)
+			for _, name := range append(order, order...) { // The second half is a resend.
+				node.importSteps(name, "b", 2, 22, 1, 1)
+			}
+			requireCounts := func(node *testNode) {
+				for _, name := range names {
+					require.Equal(t, []float64{16, 16}, node.QueryAt("count_over_time("+name+"[4m])", startTime+21*pane), name)
+					require.Equal(t, []float64{32}, node.QueryAt("sum(sum_over_time("+name+"[4m]))", startTime+21*pane), name)
+				}
+			}
+			requireCounts(node)
+			restored := node.restoreBackup(ruleFile, startTime+24*pane)
+			requireCounts(restored)
+			for _, each := range []*testNode{node, restored} {
+				each.WriteSteps(25, 100)
+				require.Greater(t, each.getStoredTime("latch"), startTime+24*pane)
+				requireCounts(each)
+			}
+		})
+	}
+}
+
+// The expression of the rule has a value at the replaced step, which is further from the imported sample than the lookback.
+func TestImportedPointReplacesTheStepOfALongInterval(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, interval: 6m, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+	first := (360_000 - startTime%360_000) / pane
+	node.WriteSteps(0, first+26)
+	node.importSteps("r", "b", first, first, 1, 5)
+	node.importSteps("load", "b", first+20, first+25, 1, 1)
+	require.Equal(t, []float64{5}, node.QueryAt(`sum(sum_over_time(r{instance="b"}[1h]))`, startTime+(first+26)*pane))
+	require.Empty(t, node.QueryAt(`sum(r{instance="b"})`, startTime+(first+26)*pane))
+}
+
+func TestImportedSampleReplacesNoPointThatQueriesHaveReturned(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+	node.Write("load", "b", startTime+4*pane, 1)
+	node.WriteSteps(0, 8)
+	node.importSteps("r", "b", 2, 3, 1, 5)
+	require.Equal(t, []float64{1}, node.QueryAt(`r{instance="b"}`, startTime+4*pane))
+}
+
+func TestDeletedImportReplacesNoPoint(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+	node.WriteSteps(0, 8)
+	node.importSteps("r", "b", 2, 6, 1, 5)
+	require.NoError(t, node.tryDeletion(`r{instance="b"}`, math.MinInt64, math.MaxInt64, true))
+	node.importSteps("load", "b", 2, 6, 1, 1)
+	require.Equal(t, []float64{6}, node.QueryAt(`sum_over_time(r{instance="b"}[5m])`, startTime+8*pane))
+}
