@@ -9,7 +9,9 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/rules/recording"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -44,9 +46,17 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 	if s.config.Schedule.Target == "" {
 		return nil
 	}
-	senders, err := s.readNewestSenders(ctx)
-	if err != nil || senders.Restore == (watermark.Restore{}) {
+	backup, err := s.readNewestBackup(ctx)
+	if backup == nil {
 		return err
+	}
+	senders, _ := describeSenders(backup)
+	if senders.Restore == (watermark.Restore{}) {
+		return nil
+	}
+	awaited := recording.AwaitedBackup{NewestTime: describeBackup(backup).NewestTime, Retention: cluster.GetMinRetention().Milliseconds()}
+	for _, listed := range backup.Tenants {
+		awaited.Tenants = append(awaited.Tenants, listed.Name)
 	}
 	senders.IsPresumed = true
 	encoded, _ := json.Marshal(senders) // Integers and their containers always marshal.
@@ -58,7 +68,7 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 			continue
 		} else if published.Watermark != 0 || len(claims)+len(current) > 0 || cluster.Map().ClusterVersion < topology.ClusterVersion6 {
 			break
-		} else if s.config.Rules.SkipLostAlertSteps(ctx) != nil {
+		} else if s.config.Rules.AwaitBackup(ctx, awaited) != nil {
 			continue
 		} else if isReplaced, err := cluster.ReplaceDocument(ctx, metadata.RestoreKey, nil, encoded); err == nil && isReplaced {
 			s.config.Logger.Info("The new cluster awaits the senders of the newest backup in its --backup-target", "backup_watermark", formatTime(senders.Watermark))
@@ -68,20 +78,19 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 	return nil
 }
 
-// readNewestSenders returns those of the newest readable backup in Schedule.Target.
-func (s *Service) readNewestSenders(ctx context.Context) (senders awaitedSenders, _ error) {
+// readNewestBackup returns the newest readable one in Schedule.Target, or nil.
+func (s *Service) readNewestBackup(ctx context.Context) (*repository.Manifest, error) {
 	target, err := openTarget(ctx, api.Client{}, TargetOptions{Target: s.config.Schedule.Target}, new(Progress))
 	if err != nil {
-		return senders, err
+		return nil, err
 	}
 	ids, err := target.repository.ListBackups(ctx)
 	for _, id := range slices.Backward(ids) {
 		if backup, err := target.repository.ReadManifest(ctx, id); err == nil {
-			senders, _ = describeSenders(backup)
-			return senders, nil
+			return backup, nil
 		} else if !errors.Is(err, ErrInvalid) && !errors.Is(err, bucket.ErrNotFound) {
-			return senders, err
+			return nil, err
 		}
 	}
-	return senders, err
+	return nil, err
 }

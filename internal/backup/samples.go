@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"panedb/internal/disk"
 	"panedb/internal/ingest/batch"
@@ -44,6 +45,8 @@ type sampleRun struct {
 	options restoreOptions
 	// hasBegun and isAdopted are set by beginRestore.
 	hasBegun, isAdopted bool
+	// prematureNames is the run's part of recording.ImportPlan.PrematureNames after beginRestore.
+	prematureNames []string
 	// isRerun reports that an earlier run of the unfinished restore has saved samples.
 	isRerun bool
 	// stateFiles is the result of selectStateFiles.
@@ -147,6 +150,10 @@ func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err err
 		if run.omission != "" && !run.computesPoints() {
 			omissions = append(omissions, ErrRulesOmitted.Errorf("tenant %q: the backup lacks recorded points, which only a restore into an empty cluster computes again: %s", run.getTenantName(), run.omission))
 		}
+		if len(run.prematureNames) > 0 {
+			omissions = append(omissions, ErrRulesOmitted.Errorf("tenant %q: the cluster had stored points of %.2000s before this restore, and those whose windows reach back to %s lack the backup's samples",
+				run.getTenantName(), strings.Join(run.prematureNames, ", "), formatTime(run.request.NewestTime)))
+		}
 		if err := run.checkGroups(ctx); errors.Is(err, ErrRulesOmitted) {
 			omissions = append(omissions, err)
 		} else if err != nil {
@@ -209,6 +216,11 @@ func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restored
 	}
 	if err == nil {
 		r.isAdopted, err = r.sendBegin(ctx, beginRequest{Restore: &r.request})
+	}
+	if err == nil && !r.isAdopted && len(r.request.Source.Names) > 0 {
+		var plan recording.ImportPlan
+		_, plan, err = r.fetchPlan(ctx)
+		r.prematureNames = plan.PrematureNames[r.options.restoreID]
 	}
 	r.hasBegun = err == nil
 	return err

@@ -95,7 +95,7 @@ type Tenants interface {
 	RegisterTenant(context.Context, tenant.ID) error
 }
 
-// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup, EndRestores and SkipLostAlertSteps.
+// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup, EndRestores and AwaitBackup.
 type Rules interface {
 	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
@@ -108,7 +108,7 @@ type Rules interface {
 	FinishRestore(ctx context.Context, id int64) error
 	EndRestores(ctx context.Context, ids []int64, revertsRules bool) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
-	SkipLostAlertSteps(context.Context) error
+	AwaitBackup(context.Context, recording.AwaitedBackup) error
 	MarkImportedSamples(context.Context, []ingest.Sample) error
 	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) (_ []ingest.Sample, ruleOutputCount int, _ error)
 	RefreshBoundaries(context.Context) error

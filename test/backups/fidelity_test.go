@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/api"
+	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
 
@@ -193,4 +195,47 @@ func TestRestoreHoldsOnlyTheAlertsThatCanReadItsSeries(t *testing.T) {
 		require.NotRegexp(t, `"Restored"[^}]*}[^}]*}[^}]*"firing"`, readAlerts())
 	}, "restore", s3Target)
 	require.NoError(t, err, output)
+}
+
+// The backlog reaches both replacements before their restore, and only one has the --backup-target. A tenant gets its groups after the start.
+func TestRulesOfAReplacementClusterAwaitItsBackupOrAreNamed(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	const group = "{name: g, rules: [{record: long, expr: 'sum(count_over_time(up[2h]))'}, {record: short, expr: sum(up)}]}"
+	start := func(options map[string]any) *localcluster.Cluster {
+		options["partitions"], options["rules"] = 2, []string{harness.WriteFile(t, "rules.yaml", "groups: ["+group+"]")}
+		return s.startCluster(1, options)
+	}
+	source, backupEnd := start(map[string]any{}), s.end-40*minute
+	s.writeText(source, "anonymous", formatScrapes("up", backupEnd-5*minute, backupEnd))
+	s.queryTenant(source, "anonymous", "up", backupEnd-minute)
+	s.requireCommand(source, "backup", directory)
+	id := s.listBackups(source, directory)[0]
+	for _, hasTarget := range []bool{true, false} {
+		target := start(map[bool]map[string]any{true: {"backup-target": directory}, false: {}}[hasTarget])
+		s.writeText(target, "anonymous", formatScrapes("up", s.end-5*minute, s.end+1))
+		harness.AdvanceWatermark(t, target, s.end)
+		s.send(http.MethodPost, target.URLs()[0]+"/prometheus/config/v1/rules/ns", "{name: g, rules: [{alert: Always, expr: vector(1)}]}", "blue", api.TokenHeader, target.AdminToken)
+		watermark := s.end + 15*minute
+		storeName := func(name string) {
+			harness.WaitUntil(t, func() error {
+				watermark += minute / 4
+				harness.AdvanceWatermark(t, target, watermark)
+				if stored := harness.Query(t, target.URLs()[0], `max(max_over_time(timestamp(panedb_rule_stored{panedb_rule="`+name+`"})[6h:15s]))`, watermark)["{}"]; 1000*stored < float64(s.end) {
+					return fmt.Errorf("the boundary of %s is %.0f s, expected at least %d s", name, stored, s.end/1000)
+				}
+				return nil
+			})
+		}
+		storeName("short")
+		if !hasTarget {
+			storeName("long")
+			require.Contains(t, s.requireFailure(target, "restore", directory, "--backup", id), "had stored points of long before this restore")
+			continue
+		}
+		s.requireCommand(target, "restore", directory, "--backup", id)
+		storeName("long")
+		require.Equal(t, map[string]float64{"{}": 20 + 21}, harness.Query(t, target.URLs()[0], "sum(long)", s.end))
+		require.NotContains(t, s.queryTenant(target, "blue", "count_over_time(ALERTS[1d])", watermark), "Always")
+	}
 }

@@ -45,12 +45,18 @@ type ImportPlan struct {
 	HasUnconfirmedDeletions bool `json:"hasUnconfirmedDeletions,omitempty"`
 	// UnfinishedIDs holds the Restore.ID of each restore that has begun and not finished.
 	UnfinishedIDs []int64 `json:"unfinishedIds,omitempty"`
+	// PrematureNames holds, by those IDs, the recorded names of which the cluster had stored points without the backup's samples.
+	PrematureNames map[int64][]string `json:"prematureNames,omitempty"`
 }
 
 // PlanImport precedes an import or a restore.
 func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	deletions, published, err := s.deletions.syncValue(ctx)
 	plan = ImportPlan{SkipsHistory: published.Watermark == 0, Adoption: deletions.getAdoption(s.Config.Tenant), UnfinishedIDs: slices.Sorted(maps.Keys(*s.restores.getValue()))}
+	plan.PrematureNames = map[int64][]string{}
+	for id, lease := range *s.restores.getValue() {
+		plan.PrematureNames[id] = lease.PrematureNames
+	}
 	plan.AdoptedWatermark = s.start.getValue().GetAdoptedWatermark()
 	plan.HasUnconfirmedDeletions = slices.ContainsFunc(deletions.listPending(s.Config.Tenant), func(pending Deletion) bool { return pending.UnconfirmedBy != 0 })
 	if err != nil || plan.SkipsHistory {
@@ -114,17 +120,6 @@ func (s *Service) SkipOtherHistory(ctx context.Context) error {
 			return nil
 		}
 		return s.moveStart(ctx, published, start, 0, 0)
-	})
-}
-
-// SkipLostAlertSteps starts the alert rules now, in a cluster without a watermark that may replace a lost one.
-// The earlier steps would read the backlog of its senders without the samples that precede it.
-func (s *Service) SkipLostAlertSteps(ctx context.Context) error {
-	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
-		if published.Watermark == 0 && start.MinAlertTime == 0 {
-			start.MinAlertTime = s.getNow()
-		}
-		return nil
 	})
 }
 

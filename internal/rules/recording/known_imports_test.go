@@ -8,22 +8,9 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/rules/rulestest"
-	"panedb/internal/store"
 )
 
 // These are expected failures. Each fails once its bug is fixed.
-
-// Senders reach a replacement cluster over a lateness window of event time before its restore begins.
-func TestPointThatIsStoredBeforeARestoreLacksItsBackup(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: 'sum(sum_over_time(load[1h]))'}]}]`))
-	node.WriteSteps(0, 80)
-	_, err := node.BeginRestore(t.Context(), Restore{ID: 1, NewestTime: startTime - pane})
-	require.NoError(t, err)
-	node.AppendWithFlags(labels.FromStrings("__name__", "load"), startTime-pane, 100, store.BypassLateness|store.Imported)
-	require.NoError(t, node.FinishRestore(t.Context(), 1))
-	node.WriteSteps(81, 90)
-	require.Equal(t, []float64{1}, node.QueryAt("r", startTime), "the correct value is 101")
-}
 
 // The partition then refuses the sample, since a restore drops the markers that show whose the stored points are.
 func TestImportDoesNotRecognizeRestoredPoints(t *testing.T) {

@@ -328,7 +328,7 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 	final := min(due, s.getStoreLimit(published), s.getReaderLimit(recorded))
 	if final <= after {
 		return final, nil
-	} else if s.readsRunningRestore(recorded, after) {
+	} else if s.readsRunningRestore(recorded, after) || s.awaitsBackup(published, recorded, after) {
 		return after, nil
 	}
 	saved, err := s.ReadSavedTimes(ctx, published, recorded.Rules, after)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -36,6 +37,8 @@ type restoreLease struct {
 	AddedGroups []string `json:"addedGroups,omitempty"`
 	// Labels is that of Restore.
 	Labels ruleeval.RestoredLabels `json:"labels,omitempty"`
+	// PrematureNames holds the results of listPrematureNames in all runs.
+	PrematureNames []string `json:"prematureNames,omitempty"`
 }
 
 func (l restoreLease) isRunning(now int64) bool { return now < l.RenewedAt+leaseDuration }
@@ -64,12 +67,20 @@ func (s *Service) ListRunningRestores() map[int64]ruleeval.RunningRestore {
 // readsRunningRestore reports whether a step of a name after a time can read a sample that a restore may have yet to send.
 func (s *Service) readsRunningRestore(recorded *ruleset.Recording, after int64) bool {
 	for _, restore := range s.ListRunningRestores() {
-		readsBackup := func(member *ruleset.Rule) bool { return slices.ContainsFunc(member.Selectors, restore.Labels.CanMatch) }
-		if age, isRead := findInputAge(recorded.Rules, readsBackup, map[*ruleset.Rule]int64{}); isRead && restore.NewestTime+age > after {
+		if findLastReadingTime(recorded, restore) > after {
 			return true
 		}
 	}
 	return false
+}
+
+// findLastReadingTime returns the time after which no step of a name can read a sample of restore, or math.MinInt64.
+func findLastReadingTime(recorded *ruleset.Recording, restore ruleeval.RunningRestore) int64 {
+	readsBackup := func(member *ruleset.Rule) bool { return slices.ContainsFunc(member.Selectors, restore.Labels.CanMatch) }
+	if age, isRead := findInputAge(recorded.Rules, readsBackup, map[*ruleset.Rule]int64{}); isRead {
+		return restore.NewestTime + age
+	}
+	return math.MinInt64
 }
 
 // Restore describes one run of a restore.
@@ -121,6 +132,9 @@ func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted 
 	}
 	if err == nil && s.hasVersion3() {
 		err = s.acquireLease(ctx, restore)
+	}
+	if err == nil && s.hasVersion3() && !isAdopted {
+		err = s.savePrematureNames(ctx, restore)
 	}
 	return isAdopted, err
 }
@@ -177,7 +191,7 @@ func (s *Service) RevertAdoption(ctx context.Context) error {
 func (s *Service) saveLease(ctx context.Context, restore Restore, isSettled bool, groupHashes []string) error {
 	err := s.restores.updateValue(ctx, func(leases *restoreLeases) error {
 		addedGroups := slices.Compact(slices.Sorted(slices.Values(slices.Concat((*leases)[restore.ID].AddedGroups, groupHashes))))
-		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled, addedGroups, restore.Labels}}
+		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled, addedGroups, restore.Labels, (*leases)[restore.ID].PrematureNames}}
 		for id, lease := range *leases {
 			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
 				next[id] = lease
@@ -220,6 +234,9 @@ func (s *Service) FinishRestore(ctx context.Context, id int64) error {
 		}
 		return nil
 	})
+	if err == nil {
+		err = s.endBackupWait(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ type Service struct {
 	restores                   document[restoreLeases]
 	inputAges                  document[metadata.RuleInputAges]
 	importedTimes              document[importedTimes]
+	awaitedBackup              document[awaitedBackup]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -81,6 +82,7 @@ func New(env *ruleeval.Environment) *Service {
 		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
 		inputAges:      document[metadata.RuleInputAges]{cluster: env.SharedCluster, key: metadata.RuleInputAgesKey},
 		importedTimes:  document[importedTimes]{cluster: config.Cluster, key: importedTimesKey},
+		awaitedBackup:  document[awaitedBackup]{cluster: env.SharedCluster, key: awaitedBackupKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),

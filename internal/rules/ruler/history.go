@@ -80,10 +80,10 @@ func (r *Ruler) skipOtherHistory(ctx context.Context) error {
 	return nil
 }
 
-// SkipLostAlertSteps is that of recording.Service, for all tenants that have rules.
-func (r *Ruler) SkipLostAlertSteps(ctx context.Context) error {
-	err := r.anonymous.SkipLostAlertSteps(ctx)
-	for _, m := range r.listRunning() {
+// AwaitBackup is recording.Service.AwaitBackup, with the SkipLostAlertSteps of all tenants that have rules. updateNamespaces covers the others.
+func (r *Ruler) AwaitBackup(ctx context.Context, backup recording.AwaitedBackup) error {
+	err := r.anonymous.AwaitBackup(ctx, backup)
+	for _, m := range append([]*member{r.anonymous}, r.listRunning()...) {
 		if err == nil {
 			err = m.SkipLostAlertSteps(ctx)
 		}

@@ -119,10 +119,13 @@ func (r *Ruler) updateNamespaces(ctx context.Context, change func(ruleset.Namesp
 	if err := m.updateBytes.Wait(ctx); err != nil {
 		return errUnavailable.Errorf("tenant %q changes its rules too often; repeat the call", id)
 	}
-	err := m.UpdateNamespaces(ctx, change, func(currentBytes, nextBytes int) error {
-		m.updateBytes.ReserveN(time.Now(), nextBytes) // The next change waits for it.
-		return checkSize(id, currentBytes, nextBytes, maxBytes)
-	})
+	err := m.SkipLostAlertSteps(ctx)
+	if err == nil {
+		err = m.UpdateNamespaces(ctx, change, func(currentBytes, nextBytes int) error {
+			m.updateBytes.ReserveN(time.Now(), nextBytes) // The next change waits for it.
+			return checkSize(id, currentBytes, nextBytes, maxBytes)
+		})
+	}
 	if err == nil {
 		_, err = r.config.Cluster.SyncDocuments(ctx)
 	}
