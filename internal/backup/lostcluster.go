@@ -41,6 +41,7 @@ func (s *Service) WaitUntilTargetIsRead(ctx context.Context) {
 
 // awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which can be one of
 // the cluster that it replaces. Those senders retry by themselves, and so can arrive long before the restore starts.
+// The cluster also gives their samples the labels and the tenant that they had in the backup.
 func (s *Service) awaitLostSenders(ctx context.Context) error {
 	cluster := s.config.Coordinator
 	if s.config.Schedule.Target == "" {
@@ -68,7 +69,7 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 			continue
 		} else if published.Watermark != 0 || len(claims)+len(current) > 0 || cluster.Map().ClusterVersion < topology.ClusterVersion6 {
 			break
-		} else if s.config.Rules.AwaitBackup(ctx, awaited) != nil {
+		} else if s.saveInitialDocuments(ctx, listInitialDocuments(backup, nil)) != nil || s.config.Rules.AwaitBackup(ctx, awaited) != nil {
 			continue
 		} else if isReplaced, err := cluster.ReplaceDocument(ctx, metadata.RestoreKey, nil, encoded); err == nil && isReplaced {
 			s.config.Logger.Info("The new cluster awaits the senders of the newest backup in its --backup-target", "backup_watermark", formatTime(senders.Watermark))

@@ -253,3 +253,21 @@ func TestRestoreWithoutHardLinksGoesBySamples(t *testing.T) {
 	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 	require.Contains(t, s.requireFailure(target, "backup", s3Target), "backup-links-unsupported")
 }
+
+// The rule files belong to the tenant that is restored last. The cluster has no sender meanwhile.
+func TestRulesOfALaterRestoredTenantContinueWhereTheBackupEnds(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	for _, name := range []string{"blue", "anonymous"} {
+		s.writeText(source, name, formatScrapes("load", s.end-5*minute, s.end+1))
+	}
+	s.queryTenant(source, "anonymous", "total", s.end)
+	s.requireCommand(source, "backup", directory)
+	for _, name := range []string{"blue", "anonymous"} {
+		s.requireCommand(target, "restore", directory, "--tenant", name)
+	}
+	s.writeText(target, "anonymous", formatScrapes("load", s.end+minute/4, s.end+3*minute+1))
+	require.Equal(t, map[string]float64{"{}": 33}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end+3*minute))
+}

@@ -406,7 +406,7 @@ func BenchmarkStep(b *testing.B) {
 	require.NoError(b, err)
 	node, state := startNode(rulestest.NewFixture(b, "groups: []")), newAlertRule(definition)
 	state.outbox = notifier.NewOutbox(notifier.OutboxConfig{Source: state}, node.notifier.GetExternalLabels())
-	state.start(startTime+pane, nil, time.Time{})
+	state.start(startTime+pane, ruleset.StartDocument{}, nil, time.Time{})
 	result := matrix.New(matrix.Steps{Start: startTime, Interval: pane, Count: 1}, nil)
 	for _, sample := range listHostSamples(60_000) {
 		result.AppendRow(sample.Metric)[0] = sample.F

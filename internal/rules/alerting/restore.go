@@ -1,7 +1,6 @@
 package alerting
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,7 +176,7 @@ func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
 	}
 	for _, state := range states {
 		if found := markers[state.rule.RuleID]; found == nil || found.IsConverted {
-			state.start(firstWatermark, found, e.GetClock())
+			state.start(firstWatermark, e.GetRuleSet().Start, found, e.GetClock())
 		} else if err := e.restoreFromSeries(ctx, state, found); err != nil {
 			return err
 		}
@@ -188,14 +187,16 @@ func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
 // start begins a rule that has no saved state: at its load or, if the cluster had no watermark then,
 // at firstWatermark. If previous is not nil, the rule has lost its table, as in a restored backup,
 // and repeats none of its steps.
-func (r *alertRule) start(firstWatermark int64, previous *ruleeval.SavedState, now time.Time) {
+func (r *alertRule) start(firstWatermark int64, document ruleset.StartDocument, previous *ruleeval.SavedState, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.advancedAt = now
 	firstStepTime := firstWatermark - r.rule.QueryOffset.Milliseconds()
-	after := max(cmp.Or(r.rule.Since, firstStepTime-1), firstStepTime-ruleset.MaxBacklog)
+	after := max(r.rule.Since, firstStepTime-ruleset.MaxBacklog)
 	if previous != nil {
 		after = max(r.rule.Since, previous.EvaluatedAt)
+	} else if document.AwaitsWatermark(r.rule) {
+		after = max(r.rule.Since, firstStepTime-1)
 	}
 	r.restore(&alertstore.State{Header: alertstore.Header{EvaluatedAt: after, SettledAt: after, StartedAt: after}}, newSavedTable(0, &alertstore.Diff{}))
 	if r.rule.Until != 0 { // A removed rule with no state has finished its steps.

@@ -114,12 +114,13 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64)
 }
 
 // SkipOtherHistory follows the SkipHistory of another tenant. The watermark, which all share, will pass through that history.
-func (s *Service) SkipOtherHistory(ctx context.Context) error {
+// restoredEnd is the Restore.HistoryEnd, or 0 in an import. The backup can have this tenant too, whose rules then continue there.
+func (s *Service) SkipOtherHistory(ctx context.Context, restoredEnd int64) error {
 	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
-		if published.Watermark != 0 {
+		if published.Watermark != 0 || start.AlertSince != 0 {
 			return nil
 		}
-		return s.moveStart(ctx, published, start, 0, 0)
+		return s.moveStart(ctx, published, start, restoredEnd, 0)
 	})
 }
 

@@ -68,12 +68,12 @@ func (r *Ruler) SkipHistory(ctx context.Context, historyEnd, newestTime int64) e
 	if err := r.getService(ctx).SkipHistory(ctx, historyEnd, newestTime); err != nil {
 		return err
 	}
-	return r.skipOtherHistory(ctx)
+	return r.skipOtherHistory(ctx, 0)
 }
 
-func (r *Ruler) skipOtherHistory(ctx context.Context) error {
+func (r *Ruler) skipOtherHistory(ctx context.Context, restoredEnd int64) error {
 	for _, m := range r.listRunning() {
-		if err := m.SkipOtherHistory(ctx); err != nil {
+		if err := m.SkipOtherHistory(ctx, restoredEnd); err != nil {
 			return err
 		}
 	}
@@ -100,7 +100,7 @@ func (r *Ruler) BeginRestore(ctx context.Context, restore recording.Restore) (is
 		isAdopted, err = r.getService(ctx).BeginRestore(ctx, restore)
 	}
 	if err == nil && restore.SkipsHistory {
-		err = r.skipOtherHistory(ctx)
+		err = r.skipOtherHistory(ctx, restore.HistoryEnd)
 	}
 	return isAdopted, err
 }

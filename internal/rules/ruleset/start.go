@@ -54,6 +54,11 @@ func (d StartDocument) GetAdoptedWatermark() int64 {
 	return 0
 }
 
+// AwaitsWatermark reports whether an alert rule has no step before the watermark at which it is first evaluated. MinAlertTime only delays that.
+func (d StartDocument) AwaitsWatermark(alert *Rule) bool {
+	return alert.Since == 0 || d.MinAlertTime > d.AlertSince && alert.Since == d.MinAlertTime-alert.QueryOffset.Milliseconds()
+}
+
 // applyStart applies an encoded StartDocument, which may be empty, to the rules of d.
 func (d *Document) applyStart(encoded []byte) error {
 	if len(encoded) == 0 {
