@@ -12,22 +12,21 @@ import (
 
 // These are expected failures. Each fails once its bug is fixed.
 
-// Nothing records which replica has saved a live sample, and both evaluate their rules at equal times.
-func TestImportBesideALivePairReportsNoConflictWithItsOwnSample(t *testing.T) {
-	p, own := newVersion6PairTest(t), listScrapes(1, 15_000, 0, 0, 20)
+// Only an election knows which replica has saved a live sample, and both evaluate their rules at equal times.
+func TestImportBesideAnEndedPairReportsNoConflictWithItsOwnSample(t *testing.T) {
+	p, own := newVersion8PairTest(t), listScrapes(1, 15_000, 0, 0, 20)
 	p.deliverLive(slices.Concat(own, listScrapes(2, 15_000, 7_000, 0, 20)), nil)
-	samples, encoder := newSamples(importFlags|UsesVersion3, testSample{"0", own[10].offset, 5}), new(WriteEncoder)
-	samples.Senders = []SenderID{1}
-	result := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
-	require.Equal(t, [2]int{0, 1}, [2]int{result.Conflict.Total, result.Deduplicated}, "the correct counts are 1 and 0")
+	p.advanceWatermark(2 * 3_600_000)
+	require.Equal(t, [2]int{0, 1}, p.importOtherValue(1, own[10].offset), "the correct counts are 1 and 0")
 }
 
-// One close sample can also be an irregular scrape of the same replica.
-func TestImportedReplicasOverlapByOneScrape(t *testing.T) {
-	p := newVersion6PairTest(t)
-	p.send(importFlags, listScrapes(1, 15_000, 0, 0, 20)...)
+// The time range of a sender has no gaps, so the stored scrape can be an irregular one of replica 2.
+func TestImportedReplicasOverlapByOneScrapeWithinTheRangeOfBoth(t *testing.T) {
+	p := newVersion8PairTest(t)
+	p.send(importFlags, listScrapes(1, 15_000, 0, 10, 20)...)
+	p.send(importFlags, slices.Concat(listScrapes(2, 15_000, 2_000, 0, 9), listScrapes(2, 15_000, 2_000, 40, 50))...)
 	p.send(importFlags, listScrapes(2, 15_000, 2_000, 19, 40)...)
-	p.requireValueCount(41, "the correct count is 40")
+	p.requireValueCount(50, "the correct count is 49")
 }
 
 // The backup is from before topology.ClusterVersion5, so its samples have no fingerprint.

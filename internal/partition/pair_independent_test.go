@@ -25,6 +25,7 @@ func newVersion6PairTest(t *testing.T) *pairTest {
 func runAtEachVersion(t *testing.T, run func(t *testing.T, p *pairTest)) {
 	t.Run("version 3", func(t *testing.T) { run(t, newPairTest(t)) })
 	t.Run("version 6", func(t *testing.T) { run(t, newVersion6PairTest(t)) })
+	t.Run("version 8", func(t *testing.T) { run(t, newVersion8PairTest(t)) })
 }
 
 // countEvents returns the number of the ascending events in (start, end].

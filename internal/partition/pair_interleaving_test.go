@@ -173,3 +173,43 @@ func TestUpgradeKeepsTheSendersOfEarlierImports(t *testing.T) {
 	p.requireImportResult(listScrapes(2, 15_000, 7_000, 0, 20), [3]int{0, 20, 0})
 	p.requireValueCount(20)
 }
+
+// importOtherValue returns the counts of conflicting and of deduplicated samples.
+func (p *pairTest) importOtherValue(sender SenderID, offset int64) [2]int {
+	samples, encoder := newSamples(importFlags|UsesVersion3, testSample{"0", offset, 5}), new(WriteEncoder)
+	samples.Senders = []SenderID{sender}
+	result := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+	return [2]int{result.Conflict.Total, result.Deduplicated}
+}
+
+// Replica 1 is elected until it stops. Both evaluate their rules at equal times, so a value of the other is no conflict.
+func TestImportBesideALivePairReportsAConflictWithItsOwnSample(t *testing.T) {
+	p, own, standby := newVersion8PairTest(t), listScrapes(1, 15_000, 0, 0, 20), listScrapes(2, 15_000, 7_000, 0, 30)
+	p.deliverLive(slices.Concat(own, standby[:20]), nil)
+	require.Equal(t, [2]int{1, 0}, p.importOtherValue(1, own[10].offset))
+	require.Equal(t, [2]int{0, 1}, p.importOtherValue(2, own[10].offset))
+	p.deliverLive(standby[20:], nil)
+	require.Equal(t, [2]int{0, 1}, p.importOtherValue(2, own[10].offset))
+	require.Equal(t, [2]int{1, 0}, p.importOtherValue(2, standby[28].offset))
+}
+
+func TestReplicasThatOverlapByOneScrapeAreImportedOnce(t *testing.T) {
+	earlier, later := listScrapes(1, 15_000, 0, 0, 20), listScrapes(2, 15_000, 2_000, 19, 40)
+	// A replay of an earlier log saves what its release did.
+	for p, expectedCount := range map[*pairTest]int{newVersion6PairTest(t): 41, newVersion8PairTest(t): 40} {
+		for _, order := range [][2][]delivery{{earlier, later}, {later, earlier}} {
+			for range 2 {
+				p.send(importFlags, order[0]...)
+				p.send(importFlags, order[1]...)
+			}
+			p.requireValueCount(expectedCount)
+		}
+	}
+
+	// A close scrape of the same replica stays, also beside another one.
+	p := newVersion8PairTest(t)
+	p.send(importFlags, earlier...)
+	p.send(importFlags, listScrapes(2, 15_000, 2_000, 0, 20)...)
+	p.send(importFlags, listScrapes(1, 15_000, 2_000, 19, 40)...)
+	p.requireValueCount(41)
+}

@@ -59,7 +59,10 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 	}
 	flush := func() { a.appendFloatsBefore(start) }
 	a.recordArchivedValuesBefore(start)
-	run := pair.ImportedRun{Series: id, Sender: sender, IsRestore: write.isRestore, MayInterleave: write.mayInterleave, IsWhole: write.hasWholeRuns, Timestamps: write.timestamps[start:end]}
+	run := pair.ImportedRun{
+		Series: id, Sender: sender, IsRestore: write.isRestore, MayInterleave: write.mayInterleave, IsWhole: write.hasWholeRuns,
+		HasVersion8: a.replica.hasVersion8, Timestamps: write.timestamps[start:end],
+	}
 	skipped, refused := a.replica.pairs.ClassifyImportedRun(&run, flush)
 	for _, offset := range skipped {
 		a.outcomes[start+offset] = deduplicated

@@ -13,4 +13,4 @@
 - **Rejected:** only refusing, with the bounded list as the record. The ordinary import of both replicas of a large pair exceeds 1,024 ranges, and would have failed. Recording senders that have saved nothing, as the list does, hides the conflicts.
 - **Tests:** `pair_interleaving_test.go` in `internal/partition`. Six earlier tests of imports now run at both versions.
 - **Cost:** a manifest section, and 40 bytes for each sender of a page, at most 8, until its series are retired. A restore by samples names only the senders of recent series, so its overlap with older scrapes of the other replica is refused, and the command exits with 1.
-- **Limit:** an election does not know when its senders began, nor who saved a sample. While a pair has written a series live, another value at an equal timestamp counts as the other replica's, as the results of their rules do.
+- **Limit:** an election does not know when its senders began, nor who saved a sample. While a pair has written a series live, another value at an equal timestamp can count as the other replica's, as the results of their rules do. [Version 8](import-of-a-pair-conflicts.md) narrows that.

@@ -24,8 +24,10 @@ type ImportedRun struct {
 	// MayInterleave means that the source of the run has itself saved other samples of its time range.
 	MayInterleave bool
 	// IsWhole means that the source has no other sample of the series between its first and its last.
-	IsWhole    bool
-	Timestamps []int64 // ascending
+	IsWhole bool
+	// HasVersion8 selects the rules of that cluster version.
+	HasVersion8 bool
+	Timestamps  []int64 // ascending
 }
 
 // getWriter returns 0 in a restore, whose source has already deduplicated the samples among each other.
@@ -48,14 +50,15 @@ func (t *Tracker) ClassifyImportedRun(run *ImportedRun, flush func()) (deduplica
 	interval := computeMedianGap(run.Timestamps)
 	margin := 2 * cmp.Or(interval, assumedInterval)
 	isPair := run.Sender != 0 && t.hasOtherSender(id, run.Sender, first-margin, last+margin)
-	var doubled []int
+	var doubled, besideOther []int
 	if writer != 0 || t.findLiveSender(id) != 0 {
 		flush()
 		var equal []int
-		equal, doubled = t.compareRun(run, writer != 0 && t.past.hasOtherSender(id, writer, first-margin, last+margin, true))
+		equal, doubled, besideOther = t.compareRun(run, writer != 0 && t.past.hasOtherSender(id, writer, first-margin, last+margin, true))
 		// Replicas evaluate their rules at equal times, with different results.
 		deduplicated = slices.DeleteFunc(equal, func(index int) bool {
-			return writer == 0 || !t.hasOtherSender(id, writer, run.Timestamps[index], run.Timestamps[index])
+			timestamp := run.Timestamps[index]
+			return writer == 0 || !t.hasOtherSender(id, writer, timestamp, timestamp) || run.HasVersion8 && t.isSavedByElected(id, writer, timestamp)
 		})
 	}
 	// Deltas can be distinct however close they are.
@@ -67,7 +70,7 @@ func (t *Tracker) ClassifyImportedRun(run *ImportedRun, flush func()) (deduplica
 		}
 	}
 	if isPair {
-		return append(deduplicated, doubled...), nil
+		return slices.Concat(deduplicated, doubled, besideOther), nil
 	}
 	return deduplicated, doubled
 }
@@ -78,11 +81,23 @@ func (t *Tracker) hasOtherSender(id store.SeriesID, own SenderID, minTime, maxTi
 	return live != 0 && isOtherSender(live, own) || t.past.hasOtherSender(id, own, minTime, maxTime, false)
 }
 
+// isSavedByElected reports that sender is elected, and that no other has saved a value of the series at timestamp.
+func (t *Tracker) isSavedByElected(id store.SeriesID, sender SenderID, timestamp int64) bool {
+	series := t.findSeries(id)
+	return series != nil && series.senders[0].id == sender && timestamp > series.foreignNewest && !t.past.hasOtherSender(id, sender, timestamp, timestamp, false)
+}
+
+// isSavedByOther reports that another sender than own may have saved a sample of a series at timestamp, and that own has saved none then.
+func (t *Tracker) isSavedByOther(id store.SeriesID, own SenderID, timestamp int64) bool {
+	live := t.findLiveSender(id)
+	return live != own && live != SeveralSenders && !t.past.mayHaveSender(id, own, timestamp) && t.hasOtherSender(id, own, timestamp, timestamp)
+}
+
 // compareRun returns the indexes of the timestamps that are stored, and of those that double the stored scrapes of a
 // series with senders. The latter needs evidence: the election has recently heard another sender, or isImportedPair and
 // most of the run is close to stored samples, or most of the close samples lie between two consecutive stored scrapes.
-// The pages of one sender only adjoin each other or fill each other's gaps.
-func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doubled []int) {
+// The pages of one sender only adjoin each other or fill each other's gaps. besideOther needs no such evidence: those regular scrapes are close to a sample for which isSavedByOther holds.
+func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doubled, besideOther []int) {
 	timestamps := run.Timestamps
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
 	interval, hasOtherSender, otherLastTime := computeMedianGap(timestamps), false, int64(noTime)
@@ -101,6 +116,10 @@ func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doub
 	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
 	spacing := interval * 3 / 4
 
+	comparesNeighbors := false
+	if run.HasVersion8 && run.getWriter() != 0 {
+		_, comparesNeighbors = newScrapeGrid(timestamps) // Otherwise spacing can span many scrapes.
+	}
 	var closeIndexes []int
 	doubledCount, adjoinsOther := 0, false
 	for index, timestamp := range timestamps {
@@ -113,6 +132,11 @@ func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doub
 			continue
 		}
 		closeIndexes = append(closeIndexes, index)
+		if comparesNeighbors && slices.ContainsFunc(stored[max(next-1, 0):min(next+1, len(stored))], func(neighbor int64) bool {
+			return max(neighbor-timestamp, timestamp-neighbor) <= spacing && !hasTimestampWithin(timestamps, neighbor, 0) && t.isSavedByOther(run.Series, run.Sender, neighbor)
+		}) {
+			besideOther = append(besideOther, index)
+		}
 		adjoinsOther = adjoinsOther || (hasNext && stored[next]-timestamp < interval) ||
 			(run.Sender != 0 && hasPrevious && stored[next-1] <= otherLastTime)
 		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
@@ -129,7 +153,7 @@ func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doub
 			}
 		}
 	}
-	return equal, doubled
+	return equal, doubled, besideOther
 }
 
 // ObserveArchivedValue follows the saving of an imported or restored value

@@ -10,7 +10,7 @@ func (t *Tracker) deduplicateLegacyRun(run *ImportedRun, flush func()) []int {
 	flush()
 	writers := t.writers.observeSender(run.Series, writer, true) // The call of ClassifyImportedRun may have evicted the series.
 	isPair := writer != 0 && writers.sender == SeveralSenders
-	equal, doubled := t.compareRun(run, isPair && writers.isImported)
+	equal, doubled, _ := t.compareRun(run, isPair && writers.isImported)
 	if isPair {
 		return append(equal, doubled...)
 	}

@@ -73,6 +73,14 @@ func (p *PastSenders) hasOtherSender(id store.SeriesID, own SenderID, minTime, m
 	})
 }
 
+// mayHaveSender reports whether sender may have saved a value of a series at timestamp.
+func (p *PastSenders) mayHaveSender(id store.SeriesID, sender SenderID, timestamp int64) bool {
+	spans := p.pages.Find(id / electionPageLength)
+	return spans != nil && slices.ContainsFunc(*spans, func(span senderSpan) bool {
+		return span.bits.has(id%electionPageLength) && (span.sender == sender || span.sender == SeveralSenders) && span.minTime <= timestamp && span.maxTime >= timestamp
+	})
+}
+
 // RecordArchivedValue follows the saving of an imported or restored value that has a sender, and precedes the next run.
 func (t *Tracker) RecordArchivedValue(id store.SeriesID, sender SenderID, timestamp int64) {
 	t.past.addSpan(id, senderSpan{senderPositions{sender: sender}, timestamp, timestamp, true})
