@@ -54,6 +54,10 @@ func describeSenders(backup *repository.Manifest) (senders awaitedSenders, isExa
 		return awaitedSenders{}, false
 	}
 	senders = estimateSenders(findLastBarrier(backup).Watermark)
+	// A watermark that is old beside a current sample was held, and so can be a whole lateness window after a sender.
+	if currentTime := backup.CreatedAt - maxWatermarkAge; all.ResumeTime == 0 && senders.Watermark != 0 && senders.Watermark < currentTime-maxWatermarkAge && describeBackup(backup).NewestTime >= currentTime {
+		all.ResumeTime = senders.Watermark - max(backup.Lateness, topology.MaxLateness)
+	}
 	senders.ResumeTime, senders.Producers = cmp.Or(all.ResumeTime, senders.ResumeTime), slices.Compact(slices.Sorted(slices.Values(all.Producers)))
 	return senders, all.ResumeTime != 0
 }
