@@ -58,11 +58,7 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 			layout.IsAlive[node] = cluster.Nodes[node].Alive
 		}
 	}
-	keys := slices.Concat(dataDocumentKeys, switchDocumentKeys, []string{metadata.RestoreKey})
-	if enabled, _ := s.config.Coordinator.GetDocument(topology.TenantsEnabledDocument); enabled == nil {
-		keys = append(keys, topology.HeaderIgnoredDocument)
-	}
-	for _, key := range keys {
+	for _, key := range slices.Concat(dataDocumentKeys, switchDocumentKeys, []string{metadata.RestoreKey}) {
 		if value, _ := s.config.Coordinator.GetDocument(key); len(value) > 0 {
 			layout.Documents[key] = value
 		}

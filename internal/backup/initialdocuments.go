@@ -13,8 +13,6 @@ import (
 // Its restored copy needs the same times, or a resent point would count twice.
 var switchDocumentKeys = []string{topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.MergeSwitchDocument}
 
-const appliedHeaderWarning = `the source ignored the X-Scope-OrgID of its clients, and this cluster applies it; their history is that of tenant "anonymous"`
-
 // getSwitchVersion returns the founding version from which a cluster takes one of switchDocumentKeys from a backup.
 func getSwitchVersion(key string) topology.ClusterVersion {
 	if key == topology.MergeSwitchDocument {
@@ -33,9 +31,6 @@ func listInitialDocuments(backup *repository.Manifest, states ruleStates) map[st
 			values[key] = strconv.AppendInt(nil, describeBackup(backup).NewestTime+1, 10)
 		}
 	}
-	if value := backup.Documents[topology.HeaderIgnoredDocument]; len(value) > 0 {
-		values[topology.HeaderIgnoredDocument] = value
-	}
 	for _, state := range states {
 		if len(state.Definitions) > 0 {
 			values[metadata.MinSettledTimeKey] = strconv.AppendInt(nil, backup.Watermark-backup.Lateness, 10)
@@ -51,10 +46,6 @@ func (s *Service) saveInitialDocuments(ctx context.Context, values map[string][]
 		if s.config.Coordinator.Map().FoundingVersion >= getSwitchVersion(key) {
 			keys = append(keys, key)
 		}
-	}
-	// A cluster that has applied the header must keep its tenants apart.
-	if s.config.Coordinator.Map().FoundingVersion >= topology.ClusterVersion5 && len(s.config.Tenants.ListTenants()) <= 1 {
-		keys = append(keys, topology.HeaderIgnoredDocument)
 	}
 	for _, key := range keys {
 		if err := s.updateDocument(ctx, key, func([]byte) []byte { return values[key] }); err != nil {

@@ -41,7 +41,7 @@ func (s *Service) WaitUntilTargetIsRead(ctx context.Context) {
 
 // awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which can be one of
 // the cluster that it replaces. Those senders retry by themselves, and so can arrive long before the restore starts.
-// The cluster also gives their samples the labels and the tenant that they had in the backup.
+// The cluster also gives their samples the labels that they had in the backup.
 func (s *Service) awaitLostSenders(ctx context.Context) error {
 	cluster := s.config.Coordinator
 	if s.config.Schedule.Target == "" {

@@ -262,11 +262,6 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 	if backup.HasPartialDeletion {
 		result.Warning = strings.TrimSuffix(partialDeletionWarning+"; "+result.Warning, "; ")
 	}
-	if len(backup.Documents[topology.HeaderIgnoredDocument]) > 0 {
-		if layout, err := s.fetchLayout(ctx); err == nil && len(layout.Documents[topology.HeaderIgnoredDocument]) == 0 {
-			result.Warning = strings.TrimSuffix(appliedHeaderWarning+"; "+result.Warning, "; ")
-		}
-	}
 	return result, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID))
 }
 

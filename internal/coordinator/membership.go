@@ -12,7 +12,7 @@ import (
 // seriesDocumentKeys name the documents that decide the labels, the meaning or the owners of stored series. A forced recovery restores them from the identity file.
 var seriesDocumentKeys = []string{
 	replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument,
-	topology.TenantsEnabledDocument, topology.HeaderIgnoredDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument, topology.UnlistedTokensDocument, topology.MergeSwitchDocument,
+	topology.TenantsEnabledDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument, topology.UnlistedTokensDocument, topology.MergeSwitchDocument,
 }
 
 // newMember requires s.identity.

@@ -124,30 +124,16 @@ func (s *Service) waitForLeases(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// IsEnabled reports whether the tenant.Header of a request applies. Once a tenant has written, and one node has reported true, none
-// reports false: that result does not rely on the lease, and costs a read of the epoch.
+// IsEnabled reports whether tenant.Header applies. After one node has reported true, none reports false: that
+// result does not rely on the lease, and costs a read of the epoch.
 func (s *Service) IsEnabled(ctx context.Context) (bool, error) {
-	isUpgraded := s.config.Cluster.Map().FoundingVersion < topology.ClusterVersion5
-	if !isUpgraded && !s.getState().hasIgnoredHeader || s.isEnabledEverywhere.Load() {
+	if s.config.Cluster.Map().FoundingVersion >= topology.ClusterVersion5 || s.isEnabledEverywhere.Load() {
 		return true, nil
-	}
-	if state := s.getState(); isUpgraded && !state.isEnabled && !state.hasIgnoredHeader {
-		s.recordIgnoredHeader(ctx)
 	}
 	if err := s.RefreshConfig(ctx); err != nil || !s.getState().isEnabled {
 		return s.getState().isEnabled, err
 	}
 	return true, s.confirmEnabled(ctx)
-}
-
-// recordIgnoredHeader tells backups that clients send the header. One request at a time tries that, and a later one repeats it after an error.
-func (s *Service) recordIgnoredHeader(ctx context.Context) {
-	if s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion5 && s.isRecordingHeader.CompareAndSwap(false, true) {
-		defer s.isRecordingHeader.Store(false)
-		ctx, cancel := context.WithTimeout(ctx, leaseRenewalAge)
-		defer cancel()
-		_ = s.config.Cluster.PutDocument(ctx, topology.HeaderIgnoredDocument, []byte{1})
-	}
 }
 
 // confirmEnabled requires enabledDocument. It returns once every read of the epoch includes that.

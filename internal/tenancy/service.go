@@ -96,8 +96,6 @@ type Service struct {
 	lease      lease
 	// isEnabledEverywhere is set once no node can ignore tenant.Header any more.
 	isEnabledEverywhere atomic.Bool
-	// isRecordingHeader is set during recordIgnoredHeader.
-	isRecordingHeader atomic.Bool
 	// registration serializes changes of registryDocument, of which all but one would fail.
 	registration chan struct{}
 
@@ -116,15 +114,13 @@ type Service struct {
 // state is the decoded form of the documents. It is immutable.
 type state struct {
 	// outdated is closed when a document changes.
-	outdated  <-chan struct{}
-	isEnabled bool
-	// hasIgnoredHeader reports topology.HeaderIgnoredDocument.
-	hasIgnoredHeader bool
-	registry         []byte
-	isRegistered     map[tenant.ID]bool
-	configDocument   []byte
-	config           *runtimeconfig.Config
-	hasTokens        bool
+	outdated       <-chan struct{}
+	isEnabled      bool
+	registry       []byte
+	isRegistered   map[tenant.ID]bool
+	configDocument []byte
+	config         *runtimeconfig.Config
+	hasTokens      bool
 	// configChangedAt is when this process first had config.
 	configChangedAt time.Time
 	// unlisted is the decoded unlistedDocument.
@@ -196,8 +192,6 @@ func (s *Service) getState() *state {
 	enabled, outdated := s.config.Cluster.GetDocument(enabledDocument)
 	next := *previous
 	next.outdated, next.isEnabled = outdated, enabled != nil
-	ignored, _ := s.config.Cluster.GetDocument(topology.HeaderIgnoredDocument)
-	next.hasIgnoredHeader = len(ignored) > 0
 	if registry, _ := s.config.Cluster.GetDocument(registryDocument); string(registry) != string(previous.registry) {
 		next.registry, next.isRegistered = registry, decodeRegistry(registry)
 	}
