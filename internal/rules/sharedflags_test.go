@@ -58,5 +58,12 @@ func TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles(t *testin
 	requireSite("b", "a member succeeds a source that has left")
 
 	startMember(2, "")
+	requireSite("b", "the values stay until the other nodes have had their turn")
+	startMember(3, "b")
+	joined.loader.ClearReleasedFlags(t.Context())
+	requireSite("b", "another node has the flags")
+
+	startMember(3, "")
+	joined.loader.ClearReleasedFlags(t.Context())
 	requireSite("", "no node has the flags any more")
 }

@@ -6,4 +6,4 @@
 - **Fix:** An end that lies between two steps of a rule with an equal, active alert is written as that alert's value.
 - **Tests:** "the removal of a rule leaves the ALERTS of its copy between two steps" and the scenario after it, in `internal/rules/alerting/testdata/reloads.txt`.
 - **Cost:** One sample of `ALERTS` off the grid of the continuing rule. If that rule's last step is still held, and then ends the alert, the sample stays for the lookback.
-- **What remains:** On three nodes, 3 of 36 such moves also sent an end, and the start again within 34 ms. Alertmanager paged for neither. It was not traced.
+- **Also seen:** Some such moves [sent an end, and the start again](moved-group-sends-an-end-and-a-start.md).

@@ -89,6 +89,7 @@ func (r *alertRule) GetProgress() notifier.Progress {
 	defer r.mutex.Unlock()
 	return notifier.Progress{
 		Rule: r.rule, EvaluatedAt: r.evaluatedAt, IsClaimed: r.isClaimed, IsRetired: r.isRetired.Load(),
+		IsClaiming:           !r.isClaimed && !r.isRetired.Load() && r.health.Err == nil && r.rule.Until == 0 && (!r.isRestored() || len(r.timeline.ListAlerts()) > 0),
 		PrecedesReplacements: r.health.Err == nil && (!r.isRestored() || !r.hasFinalStep || r.outbox.HasUnreleasedChanges()),
 	}
 }

@@ -163,6 +163,20 @@ func TestEndResolvesNoEqualAlertOfAnotherRule(t *testing.T) {
 	}
 }
 
+func TestEndWaitsForTheStateOfAnEqualRuleThatHasJustMoved(t *testing.T) {
+	f := newFixture(t, 1, "High", "High")
+	for _, rule := range f.rules {
+		rule.toggleAlert("a", 0)
+	}
+	f.dispatchAt(0)
+	f.rules[1].isClaiming.Store(true)
+	f.rules[0].toggleAlert("a", 15)
+	pending := f.rules[0].outbox.deliveries[f.getSender(0)]
+	require.Empty(t, f.protectEqualAlerts(pending, pending.listChanges(f.rules[0].rule, 1)))
+	f.rules[1].isClaiming.Store(false)
+	require.Equal(t, []string{"a 0.."}, slices.Compact(f.dispatchAt(15)))
+}
+
 func TestOnlyADeadMansSwitchExpiresInAnOutageOfADay(t *testing.T) {
 	for name, validity := range map[string]time.Duration{"High": 24 * time.Hour, "Watchdog": time.Hour} {
 		f := newFixture(t, 1, name)

@@ -48,7 +48,11 @@ func (n *Notifier) protectEqualAlerts(pending *delivery, listed []notification) 
 	if len(endedKeys) == 0 {
 		return listed
 	}
-	others := n.findOtherStates(pending, slices.Concat(related.ReplacingRules, related.EquallyLabeled), endedKeys)
+	rules := slices.Concat(related.ReplacingRules, related.EquallyLabeled)
+	if slices.ContainsFunc(rules, n.isClaiming) { // The rules of one node commit their states one by one, and its alerts are unknown until then.
+		return listed[:slices.IndexFunc(listed, func(next notification) bool { return next.isEnd() })]
+	}
+	others := n.findOtherStates(pending, rules, endedKeys)
 	mayHaveAnyAlert := slices.ContainsFunc(related.ReplacingRules, func(replacing *ruleset.Rule) bool { return n.hidesEqualAlerts(replacing, &listed[0]) })
 	kept := listed[:0]
 	for _, candidate := range listed {
@@ -65,6 +69,11 @@ func (n *Notifier) protectEqualAlerts(pending *delivery, listed []notification) 
 		kept = append(kept, candidate)
 	}
 	return kept
+}
+
+func (n *Notifier) isClaiming(related *ruleset.Rule) bool {
+	other := n.findOutbox(related.RuleID)
+	return other != nil && other.config.Source.GetProgress().IsClaiming
 }
 
 func (a *Alert) outlasts(other *Alert) bool {

@@ -175,11 +175,12 @@ func (f *fixture) dispatchAt(seconds int64) []string {
 
 // testRule is an evaluator that commits each change at once.
 type testRule struct {
-	fixture *fixture
-	rule    *ruleset.Rule
-	outbox  *Outbox
-	mutex   sync.Mutex
-	firing  map[serieskey.Hash]Alert
+	fixture    *fixture
+	rule       *ruleset.Rule
+	outbox     *Outbox
+	mutex      sync.Mutex
+	firing     map[serieskey.Hash]Alert
+	isClaiming atomic.Bool
 }
 
 func (f *fixture) startRule(rule *ruleset.Rule) *testRule {
@@ -210,7 +211,8 @@ func (r *testRule) toggleAlert(instance string, times ...int64) {
 }
 
 func (r *testRule) GetProgress() Progress {
-	return Progress{Rule: r.rule, EvaluatedAt: r.fixture.getTime(), IsClaimed: true}
+	isClaiming := r.isClaiming.Load()
+	return Progress{Rule: r.rule, EvaluatedAt: r.fixture.getTime(), IsClaimed: !isClaiming, IsClaiming: isClaiming}
 }
 
 func (r *testRule) ListFiringKeys() []serieskey.Hash {

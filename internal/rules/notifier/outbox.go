@@ -28,6 +28,8 @@ type Progress struct {
 	EvaluatedAt int64
 	// IsClaimed reports that it has committed the rule's state. IsRetired reports that another one may have done so since, and is final.
 	IsClaimed, IsRetired bool
+	// IsClaiming reports that it has yet to commit a state that can have alerts, and has not failed, as just after it has taken the rule over.
+	IsClaiming bool
 	// PrecedesReplacements matters once a reload has removed the rule. It reports that the evaluator
 	// will soon release the ends of that removal, which the changes of the replacing rules must follow.
 	PrecedesReplacements bool

@@ -2,9 +2,11 @@ package ruleset
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/bits"
+	"time"
 
 	"panedb/internal/topology"
 )
@@ -13,9 +15,13 @@ import (
 // node that has --alertmanager-url publishes its value, whether or not it has rule files. So does one that has --external-label.
 const alertmanagersKey, externalLabelsKey = "rules-alertmanagers", "rules-external-labels"
 
+// releasedFlagTimeout exceeds the time in which every node with a flag has had its turn to publish it.
+const releasedFlagTimeout = time.Minute
+
 // sharedFlag is the document of one flag.
 type sharedFlag[T any] struct {
-	// Source is the node that has Value. It is 0 once that node has started without the flag.
+	// Source is the node that has Value. It is 0 once that node has started without the flag. Value then
+	// stays until another node has published its own, or until ClearReleasedFlags.
 	Source topology.NodeID `json:"source,omitempty"`
 	Value  T               `json:"value,omitempty"`
 }
@@ -47,11 +53,17 @@ func (s *Store) GetExternalLabels() map[string]string {
 
 // RunFlagPublisher keeps the shared flags current, until ctx ends. The nodes take turns, as in publishChangedFiles.
 func (l *Loader) RunFlagPublisher(ctx context.Context) {
-	outdatedEpochCount := 0
+	outdatedEpochCount, releasedSince := 0, time.Time{}
 	for number := uint64(0); ; {
 		published, err := l.store.documents.WaitPublished(ctx, number)
 		if number = published.Number; err != nil || ctx.Err() != nil {
 			return
+		}
+		if len(l.listReleasedFlags()) == 0 {
+			releasedSince = time.Time{}
+		} else if releasedSince = cmp.Or(releasedSince, time.Now()); time.Since(releasedSince) >= releasedFlagTimeout {
+			releasedSince = time.Time{}
+			l.ClearReleasedFlags(ctx)
 		}
 		if len(l.listFlagChanges()) == 0 {
 			outdatedEpochCount = 0
@@ -68,10 +80,26 @@ type flagChange struct {
 }
 
 // PublishFlags makes one attempt to replace each shared flag that this node must change.
-func (l *Loader) PublishFlags(ctx context.Context) {
+func (l *Loader) PublishFlags(ctx context.Context) { l.applyFlagChanges(ctx, l.listFlagChanges()) }
+
+// ClearReleasedFlags makes one attempt to remove each value whose source has started without its flag.
+func (l *Loader) ClearReleasedFlags(ctx context.Context) {
+	l.applyFlagChanges(ctx, l.listReleasedFlags())
+}
+
+func (l *Loader) listReleasedFlags() (changes []flagChange) {
+	for _, key := range []string{alertmanagersKey, externalLabelsKey} {
+		if current, previous := readSharedFlag[json.RawMessage](l.store.documents, key); current.Source == 0 && len(current.Value) > 0 {
+			changes = append(changes, flagChange{key, previous, []byte("{}")})
+		}
+	}
+	return changes
+}
+
+func (l *Loader) applyFlagChanges(ctx context.Context, changes []flagChange) {
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
-	for _, change := range l.listFlagChanges() {
+	for _, change := range changes {
 		if _, err := l.store.documents.ReplaceDocument(ctx, change.key, change.previous, change.next); err != nil && ctx.Err() == nil {
 			l.store.logger.Warn("Publishing a flag of alerts to the other nodes failed; retrying", "document", change.key, "err", err)
 		}
@@ -92,12 +120,12 @@ func (l *Loader) listFlagChanges() []flagChange {
 func appendFlagChange[T any](changes []flagChange, documents Cluster, key string, own T, isSet, replacesDeadSource bool) []flagChange {
 	current, previous := readSharedFlag[json.RawMessage](documents, key)
 	source, isMember := documents.Map().Nodes[current.Source]
-	isSource, next := current.Source == documents.LocalNode(), sharedFlag[json.RawMessage]{}
+	isSource, next := current.Source == documents.LocalNode(), sharedFlag[json.RawMessage]{Value: current.Value}
 	if isSet {
 		next.Source = documents.LocalNode()
 		next.Value, _ = json.Marshal(own) // Strings always marshal.
 	}
-	if isEqual := bytes.Equal(next.Value, current.Value); isSource && !isEqual || isSet && (!isMember || replacesDeadSource && !source.Alive && !isEqual) {
+	if isEqual := bytes.Equal(next.Value, current.Value); isSource && (!isEqual || !isSet) || isSet && (!isMember || replacesDeadSource && !source.Alive && !isEqual) {
 		encoded, _ := json.Marshal(next)
 		changes = append(changes, flagChange{key, previous, encoded})
 	}
