@@ -70,8 +70,9 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 			}
 		}
 		read.readThrough, read.epoch, read.certainRows = through, a.published.Epoch, read.certain
-		read.hasBounds = read.certainErr == nil && a.conditions.HasBounds(read.definition)
-		read.omitsSilencedSeries = a.conditions.CanOmitSilencedSeries(read.definition)
+		if read.certainty = a.conditions.GetCertainty(read.definition); read.certainErr != nil {
+			read.certainty = condition.NoCertainty
+		}
 		moment := a.moment
 		moment.RestoredAt = a.state.minEpoch.Watermark
 		read.inputs = a.tracker.Update(slices.Concat(read.overdue.Inputs, read.overdue.FixedInputs), moment, a.state.progress)

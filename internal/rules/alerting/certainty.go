@@ -44,7 +44,12 @@ func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.Un
 		}
 	}
 	state.uncertain.rows = nil
-	if len(starts) == 0 || !slices.ContainsFunc(state.segments, r.canHaveCertainRows) {
+	allowsOmission := slices.ContainsFunc(starts, func(start timeline.UncertainStart[*alertstore.Identity]) bool { return start.AllowsOmission })
+	canCheck := func(next *segment) bool {
+		certainty := r.conditions.GetCertainty(next.definition)
+		return certainty == condition.CertainByBounds || certainty == condition.CertainByOmission && allowsOmission
+	}
+	if len(starts) == 0 || !slices.ContainsFunc(state.segments, canCheck) {
 		activeAt = 0
 	} else {
 		state.uncertain.rows = map[labels.Labels]int64{}
@@ -55,10 +60,6 @@ func (r *groupRun) observeUncertainStarts(state *alertRule, starts []timeline.Un
 	}
 	state.uncertain.activeAt = activeAt
 	return firstTime
-}
-
-func (r *groupRun) canHaveCertainRows(next *segment) bool {
-	return r.conditions.HasBounds(next.definition) || next.omitsSilencedSeries && len(next.inputs.ListSilencedGaps()) > 0
 }
 
 // readCertainRows sets those of the segments of reads without a new step.
@@ -75,7 +76,7 @@ func (r *groupRun) readCertainRows(ctx context.Context, reads []*ruleRead) {
 			}
 			request := condition.CertaintyRequest{
 				Rule: next.request.Rule, Steps: steps, HeldTime: reads[index].uncertain.heldTime, HeldRows: reads[index].uncertain.rows,
-				TimedOut: next.inputs.ListTimedOutGaps(), Silenced: next.inputs.ListSilencedGaps(),
+				TimedOut: next.inputs.ListTimedOutGaps(),
 			}
 			if next.certain, next.certainErr = r.conditions.ReadCertainRows(ctx, r.published, request); next.certainErr != nil {
 				r.Config.Logger.Debug("The certain rows of a rule could not be read", "rule", request.Rule.Name, "err", next.certainErr)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/condition"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/timeline"
 	"panedb/internal/rules/waiting"
@@ -164,15 +165,20 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, e
 	count := len(waits)
 	waits = s.inputs.AppendEndingWaits(s.inputs.AppendWaits(waits, row.Source.Value()), endTime)
 	for i := count; i < len(waits); i++ {
-		if waits[i].IsWithinTolerance && (!s.omitsSilencedSeries || waits[i].ActiveBefore != 0) {
+		if waits[i].IsWithinTolerance && s.canRelease(waits[i]) {
 			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())
 		}
 		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {
 			waits[i].From = max(waits[i].From, s.After+1)
 		}
 	}
-	// Without bounds, the start would be as late as the slowest host of the fleet, however far the value is from the threshold.
-	return waits[:count+len(slices.DeleteFunc(waits[count:], func(wait timeline.Wait) bool { return wait.NeedsBounds && !s.hasBounds }))]
+	// Without certain rows, the start would be as late as the slowest host of the fleet, however far the value is from the threshold.
+	return waits[:count+len(slices.DeleteFunc(waits[count:], func(wait timeline.Wait) bool { return wait.NeedsBounds && !s.canRelease(wait) }))]
+}
+
+// canRelease reports whether the segment's certain rows can end a wait.
+func (s *segment) canRelease(wait timeline.Wait) bool {
+	return s.certainty == condition.CertainByBounds || s.certainty == condition.CertainByOmission && wait.AllowsOmission
 }
 
 func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effects[*alertstore.Identity]) heldAlerts {

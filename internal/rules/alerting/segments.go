@@ -27,10 +27,8 @@ type segment struct {
 	inputs      waiting.Inputs
 	keptRows    []keptRows
 	certainRows condition.CertainRows
-	// hasBounds reports that the definition can have certain rows, and that the last read of those has not failed.
-	hasBounds bool
-	// omitsSilencedSeries reports that certainRows only shows which rows need no last sample of a series that a fault has silenced.
-	omitsSilencedSeries bool
+	// certainty is that of the definition, or condition.NoCertainty if the last read of certainRows has failed.
+	certainty condition.Certainty
 	// hasLegacyEpoch reports that epoch was read before topology.ClusterVersion3.
 	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.

@@ -42,8 +42,6 @@ type GapKey struct {
 const (
 	// maxCertaintyRuns bounds the queries among which the steps are divided, each with the series that are incomplete at any of its own.
 	maxCertaintyRuns = 4
-	// maxFallbackLabels bounds the labels that are tried where the instance does not tell the hosts apart.
-	maxFallbackLabels = 6
 )
 
 // certaintyPlan is a rule's expression for rewrite.SelectCertainRows with one label. It is immutable.
@@ -53,7 +51,7 @@ type certaintyPlan struct {
 	// recordedSince is the last step at which tree can differ from the rule, because one of those had not begun.
 	recordedSince int64
 	// hasBounds is false if an overdue series can disprove every row of the rule, as for an average or a ratio of rates.
-	// The rows that the rule has without the series of CertaintyRequest.Silenced then count as certain.
+	// The rows that the rule also has without those series then count as certain: they need none of their last samples.
 	hasBounds bool
 }
 
@@ -77,25 +75,32 @@ func newCertaintyPlan(set *ruleset.Set, rule *ruleset.Rule, prepared *preparedCo
 		return nil
 	}
 	plan.hasBounds = rewrite.SelectCertainRows(plan.tree, rewrite.IncompleteSeries{Name: labelName}, set.FindRewriteRules) != nil
-	if !plan.hasBounds && slices.ContainsFunc(prepared.selectors, func(member selector) bool { return member.isLowTotal }) { // It is only lower without them.
-		return nil
-	}
 	for _, use := range expanded.Expanded {
 		plan.recordedSince = max(plan.recordedSince, max(use.Rule.Since, use.Rule.EndTime)+use.MaxAge)
 	}
 	return plan
 }
 
-// HasBounds reports that ReadCertainRows can find rows of a rule that no overdue series can remove.
-func (r *Reader) HasBounds(rule *ruleset.Rule) bool {
-	plan := r.getCatalog().getCondition(rule).getCertaintyPlan()
-	return plan != nil && plan.hasBounds
-}
+// Certainty says what the result of ReadCertainRows shows for a rule.
+type Certainty uint8
 
-// CanOmitSilencedSeries reports that ReadCertainRows instead finds the rows that a rule has without the series of CertaintyRequest.Silenced.
-func (r *Reader) CanOmitSilencedSeries(rule *ruleset.Rule) bool {
-	plan := r.getCatalog().getCondition(rule).getCertaintyPlan()
-	return plan != nil && !plan.hasBounds
+const (
+	// NoCertainty is that of a rule for which it is always empty.
+	NoCertainty Certainty = iota
+	// CertainByOmission is for the rows that a rule also has without its overdue series, whose samples can still remove them.
+	CertainByOmission
+	// CertainByBounds is for the rows that no sample of those can remove.
+	CertainByBounds
+)
+
+// GetCertainty does not depend on the samples.
+func (r *Reader) GetCertainty(rule *ruleset.Rule) Certainty {
+	if plan := r.getCatalog().getCondition(rule).getCertaintyPlan(); plan == nil {
+		return NoCertainty
+	} else if plan.hasBounds {
+		return CertainByBounds
+	}
+	return CertainByOmission
 }
 
 // CertaintyRequest asks for the certain rows of a rule.
@@ -106,8 +111,8 @@ type CertaintyRequest struct {
 	HeldTime int64
 	// HeldRows has the first step of each row whose start waits.
 	HeldRows map[labels.Labels]int64
-	// TimedOut marks the gaps whose series count as complete, and Silenced those of the silent series that a fault can have stopped.
-	TimedOut, Silenced map[GapKey]bool
+	// TimedOut marks the gaps whose series count as complete.
+	TimedOut map[GapKey]bool
 }
 
 // certaintyRead is one call of ReadCertainRows.
@@ -124,8 +129,8 @@ type certaintyRead struct {
 type incompleteGroup struct {
 	labels labels.Labels
 	times  inputs.TimeRange
-	// isSilenced reports a gap of CertaintyRequest.Silenced.
-	isSilenced bool
+	// selector is the text of theirs, and metricName is empty unless that accepts a single one.
+	selector, metricName string
 }
 
 // ReadCertainRows evaluates a rule with the least favorable samples of every instance that has a gap.
@@ -141,13 +146,11 @@ func (r *Reader) ReadCertainRows(ctx context.Context, published topology.Publish
 	if err != nil {
 		return nil, err
 	}
-	if !plan.hasBounds {
-		groups = slices.DeleteFunc(groups, func(group incompleteGroup) bool { return !group.isSilenced })
-	}
 	err = read.addCertainRows(ctx, plan, topology.DefaultPartitionLabel, groups)
-	if instanceCount := len(listValues(groups, topology.DefaultPartitionLabel, request.Steps)); err == nil && plan.hasBounds && instanceCount > 0 && read.hasUncertainRow() {
-		if err := read.tryOtherLabels(ctx, instanceCount); err != nil { // The rows that are certain so far stay so, and the others wait.
+	if instanceCount := len(listValues(groups, topology.DefaultPartitionLabel, request.Steps)); err == nil && instanceCount > 0 && read.hasUncertainRow() {
+		if err = read.tryOtherLabels(ctx, plan, instanceCount); err != nil && plan.hasBounds { // The rows that are certain so far stay so, and the others wait.
 			r.environment.Config.Logger.Debug("The certain rows of a rule could not be read by other labels", "rule", request.Rule.Name, "err", err)
+			err = nil
 		}
 	}
 	return read.certain, err
@@ -162,35 +165,6 @@ func (r *certaintyRead) hasUncertainRow() bool {
 		}
 	}
 	return false
-}
-
-// tryOtherLabels is for hosts that share an instance, such as that of their collector, or have none. The rows that are certain by any label are so.
-func (r *certaintyRead) tryOtherLabels(ctx context.Context, instanceCount int) error {
-	groups, err := r.listIncompleteGroups(ctx, compiler.LabelNames{})
-	if err != nil {
-		return err
-	}
-	valueCounts := map[string]int{}
-	for _, group := range groups {
-		group.labels.Range(func(label labels.Label) {
-			if _, found := valueCounts[label.Name]; !found {
-				valueCounts[label.Name] = len(listValues(groups, label.Name, r.Steps))
-			}
-		})
-	}
-	// A label with fewer values than the instance is common to several of those. The series of a host differ in their other labels.
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(valueCounts)), func(name string) bool {
-		return schema.IsMetadataLabel(name) || name == topology.DefaultPartitionLabel || valueCounts[name] < instanceCount
-	})
-	slices.SortStableFunc(names, func(a, b string) int { return valueCounts[a] - valueCounts[b] })
-	for _, name := range names[:min(len(names), maxFallbackLabels)] {
-		if plan := newCertaintyPlan(r.set, r.Rule, r.prepared, name); plan != nil && plan.hasBounds {
-			if err := r.addCertainRows(ctx, plan, name, groups); err != nil || !r.hasUncertainRow() {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 var errTooManyGroups = errors.New("too many series are incomplete to be listed")
@@ -216,8 +190,8 @@ func (r *certaintyRead) listIncompleteGroups(ctx context.Context, keys compiler.
 				if read.isAlerts && !readsSameStep { // The rule of that alert comes later.
 					times.MinTime++
 				}
-				if key := (GapKey{read.text, read.MinAge, gap.Due, gap.End}); !r.TimedOut[key] {
-					listed = append(listed, incompleteGroup{group.Labels, times, r.Silenced[key]})
+				if !r.TimedOut[GapKey{read.text, read.MinAge, gap.Due, gap.End}] {
+					listed = append(listed, incompleteGroup{group.Labels, times, read.text, read.metricName})
 				}
 			}
 		}
@@ -253,8 +227,8 @@ func (r *certaintyRead) addCertainRows(ctx context.Context, plan *certaintyPlan,
 		var bounded parser.Expr
 		if plan.hasBounds {
 			bounded = rewrite.SelectCertainRows(plan.tree, series, r.set.FindRewriteRules)
-		} else if len(series.Values) > 0 {
-			bounded = rewrite.AddMatcherWhere(plan.tree, rewrite.NewSetMatcher(labels.MatchNotRegexp, labelName, series.Values), func([]*labels.Matcher) bool { return true })
+		} else {
+			bounded = r.omitGroups(plan.tree, labelName, groups, run)
 		}
 		if bounded == nil {
 			continue
@@ -275,4 +249,27 @@ func (r *certaintyRead) addCertainRows(ctx context.Context, plan *certaintyPlan,
 		err = cmp.Or(err, task.GetError())
 	}
 	return err
+}
+
+// omitGroups returns tree without the series that equal, in their metric and a label, one of the groups that are incomplete at any of steps.
+func (r *certaintyRead) omitGroups(tree parser.Expr, labelName string, groups []incompleteGroup, steps matrix.Steps) parser.Expr {
+	byMetric := map[string][]incompleteGroup{}
+	for _, group := range groups {
+		byMetric[group.metricName] = append(byMetric[group.metricName], group)
+	}
+	for _, metricName := range slices.Sorted(maps.Keys(byMetric)) {
+		if values := listValues(byMetric[metricName], labelName, steps); len(values) > 0 {
+			tree = rewrite.AddMatcherWhere(tree, rewrite.NewSetMatcher(labels.MatchNotRegexp, labelName, values), func(matchers []*labels.Matcher) bool {
+				return compiler.FindMetricName(matchers) == metricName || r.readsThroughRecordings(matchers, metricName)
+			})
+		}
+	}
+	return tree
+}
+
+// readsThroughRecordings reports whether a recording rule that matchers select depends on a selector with metricName.
+func (r *certaintyRead) readsThroughRecordings(matchers []*labels.Matcher, metricName string) bool {
+	return slices.ContainsFunc(r.set.FindRecordingRules(matchers), func(recorder *ruleset.Rule) bool {
+		return slices.ContainsFunc(newCondition(r.set, recorder).selectors, func(member selector) bool { return member.metricName == metricName })
+	})
 }

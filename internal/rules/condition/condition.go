@@ -95,7 +95,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input, reach 
 			Input: input, metricName: compiler.FindMetricName(input.Matchers), isRecorded: len(recorders) > 0, readsAlerts: ruleset.CanSelectAlerts(input.Matchers),
 			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path), isLowTotal: isLowTotal(input),
 		})
-		if isTestedForAbsence(input) {
+		if isTestedForAbsence(input) || isLowTotal(input) {
 			e.selectors[len(e.selectors)-1].absentFor = e.rule.For.Milliseconds()
 		}
 		e.keys = e.keys.Intersect(input.Keys)

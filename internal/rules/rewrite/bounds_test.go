@@ -40,6 +40,7 @@ func TestNoSampleOfTheIncompleteInstancesRemovesACertainRow(t *testing.T) {
 		`count(up == 0) / scalar(count(up)) > 0.3`, `load > scalar(count(up == 0))`, `count(count by (instance) (load > 0)) < 5`, `count(sum by (instance) (load) > 1) < 4`,
 		`max_over_time(max(load)[1m:15s]) > 3`, `min_over_time(count(load > 2)[1m:15s]) > 1`, `avg_over_time(count(load > 2)[1m:15s]) < 4`, `count(load > 0) != 4`,
 		`absent(count(up == 0) > 5)`, `max(avg by (zone) (up)) < 0.9`, `count(count by (zone) (load > 3)) < 3`,
+		`max(load) / (2 * 2) > 0.7`, `max(load) / 2^2 > 0.7`, `max(load) * -(1 + 1) < -6`, `count(load > 0) / (1 - 3) > -2.5`,
 		`(count(load > 2) or vector(0)) > 1`, `(count(load > 3) or vector(0)) < 3`, `(count(load > 3) or on () vector(3)) > 1`, `(count(load > 3) or vector(9)) < 4`, `(sum(up == 1 and load > 2) or vector(0)) < 3`,
 		`(count by (zone) (load > 3) or count by (zone) (up)) > 2`, `(count by (zone) (load > 3) or count by (zone) (up)) < 3`, `(sum(rate(requests[1m]) > 0.3) or vector(1)) > 0.5`,
 		`sum_over_time(count(load > 3)[1m:15s]) > 3`, `sum_over_time(count(load > 3)[1m:15s]) < 12`, `avg_over_time(count(load > 3)[1m:15s]) > 1`, `max_over_time(count(load > 3)[1m:15s]) < 4`,

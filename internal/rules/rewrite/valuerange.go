@@ -18,6 +18,11 @@ var (
 	nonNegativeValues = valueRange{0, math.Inf(1)}
 )
 
+var constantOperators = map[parser.ItemType]func(a, b float64) float64{
+	parser.ADD: func(a, b float64) float64 { return a + b }, parser.SUB: func(a, b float64) float64 { return a - b },
+	parser.MUL: func(a, b float64) float64 { return a * b }, parser.DIV: func(a, b float64) float64 { return a / b }, parser.POW: math.Pow,
+}
+
 func (r valueRange) getEnd(bounded side) float64 {
 	if bounded == lowerSide {
 		return r.lower
@@ -30,6 +35,10 @@ func (b *bounder) findValueRange(expression parser.Expr) valueRange {
 	switch node := compiler.UnwrapParentheses(expression).(type) {
 	case *parser.NumberLiteral:
 		return valueRange{node.Val, node.Val}
+	case *parser.UnaryExpr:
+		if operand := b.findValueRange(node.Expr); node.Op == parser.SUB && operand.lower == operand.upper {
+			return valueRange{-operand.upper, -operand.lower}
+		}
 	case *parser.VectorSelector:
 		if name := compiler.FindMetricName(node.LabelMatchers); name == "up" || name == "ALERTS" {
 			return valueRange{0, 1}
@@ -61,6 +70,11 @@ func (b *bounder) findValueRange(expression parser.Expr) valueRange {
 			return valueRange{0, 1}
 		case node.Op == parser.LAND, node.Op == parser.LUNLESS, node.Op.IsComparisonOperator() && hasSeries(node.LHS):
 			return left
+		case node.Type() == parser.ValueTypeScalar && left.lower == left.upper && constantOperators[node.Op] != nil && isConstant(node.RHS):
+			if right := b.findValueRange(node.RHS); right.lower == right.upper {
+				result := constantOperators[node.Op](left.lower, right.lower)
+				return valueRange{result, result}
+			}
 		case (node.Op == parser.ADD || node.Op == parser.MUL || node.Op == parser.DIV) && min(left.lower, b.findValueRange(node.RHS).lower) >= 0:
 			return nonNegativeValues
 		}

@@ -70,7 +70,8 @@ func (c *confirmation[L]) recordUncertainStart(previous Status, time int64) {
 		isAwaited := slices.ContainsFunc(c.waits, func(wait Wait) bool {
 			return wait.IsWithinTolerance && !wait.IsSilent && wait.From <= time && wait.Through >= min(time, next.activeAt)
 		})
-		c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, next.activeAt, isAwaited})
+		allowsOmission := slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.AllowsOmission })
+		c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, next.activeAt, isAwaited, allowsOmission})
 	}
 }
 
@@ -80,6 +81,8 @@ type UncertainStart[L any] struct {
 	ActiveAt int64
 	// IsAwaited is false if only silent series hold it.
 	IsAwaited bool
+	// AllowsOmission is that of any of its waits.
+	AllowsOmission bool
 }
 
 // isMovedStart reports that a start after the phases recomputed belongs to the firing written, because none of those overlaps that.

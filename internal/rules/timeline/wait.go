@@ -40,6 +40,8 @@ type Wait struct {
 	ActiveBefore int64
 	// NeedsBounds reports a WaitIfFiring that the caller omits unless it can find CertainTimes.
 	NeedsBounds bool
+	// AllowsOmission reports a WaitIfFiring whose CertainTimes may be those at which the alert also has its row without the inputs.
+	AllowsOmission bool
 	// IsSilent reports a WaitIfFiring that can last for the lateness window. The readers of the rule do not wait with it.
 	IsSilent bool
 }

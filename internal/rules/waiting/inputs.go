@@ -50,6 +50,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
 		wait.NeedsBounds = wait.NeedsBounds || wait.Kind == timeline.WaitIfFiring && !wait.IsSilent && !i.IsLowTotal
+		wait.AllowsOmission = wait.Kind == timeline.WaitIfFiring && !i.IsLowTotal && (!wait.IsSilent || !wait.NeedsBounds)
 		if wait.From += i.Delay; wait.ActiveBefore != 0 {
 			wait.ActiveBefore += i.Delay
 		}
@@ -123,7 +124,7 @@ func (in Inputs) AppendEndingWaits(waits []timeline.Wait, endTime int64) []timel
 				through = math.MaxInt64
 			}
 			wait := newSilentWait(endTime+input.MinAge, through, 0)
-			wait.NeedsBounds = !input.Keys.Contains(topology.DefaultPartitionLabel)
+			wait.NeedsBounds, wait.AllowsOmission = !input.Keys.Contains(topology.DefaultPartitionLabel), true
 			waits = append(waits, wait)
 		}
 	}
@@ -158,30 +159,11 @@ func (in Inputs) ListTimedOutGaps() map[condition.GapKey]bool {
 	for _, input := range in.inputs {
 		for _, tracked := range input.groups {
 			for _, next := range tracked.gaps {
-				key := input.getGapKey(next)
+				key := condition.GapKey{Selector: input.Selector, MinAge: input.MinAge, Due: next.Due, End: next.End}
 				previous, found := isTimedOut[key]
 				isTimedOut[key] = next.firingProgressAt == timedOut && !next.isSilencedByFault && !input.IsAlerts && (previous || !found)
 			}
 		}
 	}
 	return isTimedOut
-}
-
-// ListSilencedGaps returns those of the silent series that a fault can have stopped.
-func (in Inputs) ListSilencedGaps() map[condition.GapKey]bool {
-	isSilenced := map[condition.GapKey]bool{}
-	for _, input := range in.inputs {
-		for _, tracked := range input.groups {
-			for _, next := range tracked.gaps {
-				if next.isSilencedByFault {
-					isSilenced[input.getGapKey(next)] = true
-				}
-			}
-		}
-	}
-	return isSilenced
-}
-
-func (i *trackedInput) getGapKey(next gap) condition.GapKey {
-	return condition.GapKey{Selector: i.Selector, MinAge: i.MinAge, Due: next.Due, End: next.End}
 }
