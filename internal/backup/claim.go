@@ -42,8 +42,9 @@ type restoreClaim struct {
 	HasWritten  bool    `json:"hasWritten,omitempty"`
 	// HistoryID is the result of fetchHistoryID after its installs.
 	HistoryID string `json:"historyId,omitempty"`
-	// MergeSwitch is the topology.MergeSwitchDocument of the backup, or 0.
-	MergeSwitch int64 `json:"mergeSwitch,omitempty"`
+	// IdentitySwitch and MergeSwitch are the topology.IdentitySwitchDocument and topology.MergeSwitchDocument of the backup, or 0.
+	IdentitySwitch int64 `json:"identitySwitch,omitempty"`
+	MergeSwitch    int64 `json:"mergeSwitch,omitempty"`
 }
 
 func (c restoreClaim) isEqual(other restoreClaim) bool {
@@ -161,6 +162,7 @@ func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, memory *bud
 		return nil, ErrInvalid.Errorf("%s needs cluster version %d, and the cluster is at %d", claimPath, topology.ClusterVersion6, version)
 	}
 	request.Claim.MergeSwitch, _ = strconv.ParseInt(string(request.InitialDocuments[topology.MergeSwitchDocument]), 10, 64) // It can be absent.
+	request.Claim.IdentitySwitch, _ = strconv.ParseInt(string(request.InitialDocuments[topology.IdentitySwitchDocument]), 10, 64)
 	published, err := s.config.Coordinator.SyncDocuments(ctx)
 	// The leases end before their claim, so that a repeated request finds those that remain.
 	for _, ended := range s.getClaims().Claims {

@@ -83,8 +83,8 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 		return err
 	}
 	for _, claim := range s.getClaims().Claims {
-		if claim.MergeSwitch != 0 && slices.Contains(claim.LeaseIDs, options.restoreID) {
-			s.config.Ingest.RemoveForeignIdentities(states, claim.MergeSwitch)
+		if slices.Contains(claim.LeaseIDs, options.restoreID) {
+			s.config.Ingest.ConvertForeignIdentities(states, claim.IdentitySwitch, claim.MergeSwitch)
 		}
 	}
 	return s.config.Ingest.RestoreSenderStates(ctx, states, options.labelSettings)

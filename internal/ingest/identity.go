@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
+	"panedb/internal/partition/delta"
 	"panedb/internal/topology"
 )
 
@@ -25,11 +26,11 @@ type switchTimes struct{ identity, merge int64 }
 
 // identifyRows follows changeLabels. It sets r.deltaTags, r.instruments, r.mergeTags and r.mergesStreams.
 func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) error {
-	addedHashes, newest := make([]uint64, len(points)), switchTimes{math.MinInt64, math.MinInt64}
+	hashes, newest := make([]deltaHashes, len(points)), switchTimes{math.MinInt64, math.MinInt64}
 	for position := range points {
 		point := &points[position]
 		if point.IsDelta && !point.IsLegacy {
-			addedHashes[position] = r.distinguishDelta(point)
+			hashes[position] = r.distinguishDelta(point)
 		}
 		r.recordFailedScrape(point)
 		for index := point.Start; index < point.End; index++ {
@@ -37,7 +38,7 @@ func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) err
 			if r.getHiddenHash(point, index) != 0 {
 				newest.identity = max(newest.identity, row.Timestamp)
 			}
-			if addedHashes[position] != 0 || row.DiscardedLabels != 0 || point.IsDelta && r.isRelabeled(index) {
+			if hashes[position].added != 0 || row.DiscardedLabels != 0 || point.IsDelta && r.isRelabeled(index) {
 				newest.merge = max(newest.merge, row.Timestamp)
 			}
 		}
@@ -48,30 +49,23 @@ func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) err
 	}
 	r.mergesStreams = newest.merge > math.MinInt64 && newest.merge >= times.merge && r.cluster.ClusterVersion >= topology.ClusterVersion7
 	for position := range points {
-		r.identifyPoint(&points[position], addedHashes[position], times)
+		r.identifyPoint(&points[position], hashes[position], times)
 	}
 	r.mergeLegacyDeltas(points, times)
 	return nil
 }
 
-func (r *request) identifyPoint(point *otlp.PointRows, addedHash uint64, times switchTimes) {
+func (r *request) identifyPoint(point *otlp.PointRows, hashes deltaHashes, times switchTimes) {
 	if point.IsDelta && r.deltaTags == nil {
 		r.deltaTags = make([]partition.DeltaTag, len(r.batch.Rows))
 	}
 	if !point.IsLegacy && r.instruments == nil {
 		r.instruments = make([]uint64, len(r.batch.Rows))
 	}
-	first := &r.batch.Rows[point.Start]
-	var origin uint64
-	if point.IsDelta && !point.IsLegacy && first.Timestamp >= times.merge {
-		if point.Delta.Identity += addedHash; first.Sender != 0 {
-			origin = mixHashes(point.Delta.CopyIdentity, point.TypeHash, addedHash, r.hashValues(point))
-		}
-	}
 	for index := point.Start; index < point.End; index++ {
 		var fingerprint uint64
 		if point.IsDelta {
-			fingerprint = r.identifyDeltaRow(point, index, origin, times)
+			fingerprint = r.identifyDeltaRow(point, index, hashes, times)
 		} else {
 			fingerprint = r.identifyCumulativeRow(point, index, times)
 		}
@@ -81,8 +75,7 @@ func (r *request) identifyPoint(point *otlp.PointRows, addedHash uint64, times s
 	}
 }
 
-// identifyDeltaRow takes the hash that the copies of point have in all replicas of a pair, which is 0 before the merge switch.
-func (r *request) identifyDeltaRow(point *otlp.PointRows, index int, origin uint64, times switchTimes) (fingerprint uint64) {
+func (r *request) identifyDeltaRow(point *otlp.PointRows, index int, hashes deltaHashes, times switchTimes) (fingerprint uint64) {
 	row, fingerprint := &r.batch.Rows[index], point.Fingerprint
 	var hiddenHash uint64
 	if row.Timestamp >= times.identity {
@@ -93,15 +86,29 @@ func (r *request) identifyDeltaRow(point *otlp.PointRows, index int, origin uint
 			fingerprint = 0 // The rules may merge instruments too.
 		}
 	}
-	r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
-	if r.mergesStreams && row.Timestamp >= times.merge && !point.IsLegacy {
-		r.resolveTagCollision(index, point.Delta.Identity+hiddenHash)
+	isMerging, identity := row.Timestamp >= times.merge && !point.IsLegacy, point.Delta.Identity+hiddenHash
+	formerTag := partition.NewDeltaTag(identity, point.Delta.Duration)
+	if isMerging {
+		identity += hashes.added
 	}
-	if row.Timestamp >= times.identity && !point.IsLegacy && row.Sender != 0 && hiddenHash != point.TypeHash {
-		if origin == 0 {
-			origin = xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))
-		}
-		r.setMergeTag(index, partition.NewMergeTag(uint32(origin), 0))
+	r.deltaTags[index] = partition.NewDeltaTag(identity, point.Delta.Duration)
+	var check delta.Check
+	if isMerging && r.cluster.ClusterVersion >= topology.ClusterVersion8 {
+		check = delta.NewCheck(identity, hashes.values)
+	} else if isMerging && r.mergesStreams {
+		r.resolveTagCollision(index, identity)
+	}
+	var origin uint32
+	switch hasCopies := row.Timestamp >= times.identity && !point.IsLegacy && row.Sender != 0 && hiddenHash != point.TypeHash; {
+	case hasCopies && isMerging:
+		origin = max(uint32(mixHashes(point.Delta.CopyIdentity, point.TypeHash, hashes.added, hashes.values)), 1)
+	case hasCopies:
+		origin = max(uint32(xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))), 1)
+	case row.Sender == 0 && check != 0 && hashes.added != 0 && !hashes.hasOrdinal:
+		origin = uint32(formerTag)
+	}
+	if tag := partition.NewDeltaMergeTag(origin, check); tag != 0 {
+		r.setMergeTag(index, tag)
 	}
 	return fingerprint
 }

@@ -1,17 +1,11 @@
 package ingest
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/partition/delta"
 	"panedb/internal/serieskey"
 )
-
-// maxSeparateDeltas is the most deltas of one series and interval, in one export, that are saved as samples of their own. A
-// partition has room for delta.MaxShift of them, from all exports. Separate ones count once however a resend groups them.
-const maxSeparateDeltas = delta.MaxShift / 4
 
 type mergedDeltaKey struct {
 	series              serieskey.Hash
@@ -35,7 +29,7 @@ func (r *request) mergeLegacyDeltas(points []otlp.PointRows, times switchTimes) 
 		}
 	}
 	for key, indexes := range groups {
-		if len(indexes) <= maxSeparateDeltas {
+		if len(indexes) <= delta.MaxSeparateCount {
 			continue
 		}
 		target := indexes[0]
@@ -50,9 +44,25 @@ func (r *request) mergeLegacyDeltas(points []otlp.PointRows, times switchTimes) 
 			}
 			r.mergedRows = append(r.mergedRows, mergedRow{index, target})
 		}
-		r.deltaTags[target] = partition.NewDeltaTag(xxh3.HashSeed(nil, identity), key.duration)
+		r.deltaTags[target] = delta.NewFormerSumTag(identity, key.duration)
 	}
 }
 
 // mergedRow is a row of the batch that is saved or refused with the one at target.
 type mergedRow struct{ index, target int }
+
+// resolveTagCollision stands in for a delta.Check before topology.ClusterVersion8. It changes the tag of the row at index
+// if another identity of the same part of a request has it. Any order of the two gives the same tags.
+func (r *request) resolveTagCollision(index int, identity uint64) {
+	if r.tagOwners == nil {
+		r.tagOwners = map[uint64]uint64{}
+	}
+	row, tag := &r.batch.Rows[index], &r.deltaTags[index]
+	for ; ; *tag = partition.NewDeltaTag(mixHashes(uint64(tag.WithDuration(-1))), tag.GetDuration()) {
+		key := mixHashes(row.Hash.Lo, uint64(row.Sender), uint64(row.Timestamp), uint64(tag.WithDuration(-1)))
+		if owner, isTaken := r.tagOwners[key]; !isTaken || owner == identity {
+			r.tagOwners[key] = identity
+			return
+		}
+	}
+}

@@ -69,6 +69,44 @@ func TestVeryManyMergedDeltasAddUp(t *testing.T) {
 	require.EqualValues(t, len(points), cluster.sumValues("orders"))
 }
 
+// As above, but no request has both deltas of such a pair.
+func TestVeryManyMergedDeltasOfSeveralRequestsAddUp(t *testing.T) {
+	cluster, points := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listCustomerDeltas(150_000, 1)
+	for _, length := range []int{10_000, 7000} {
+		for chunk := range slices.Chunk(points, length) {
+			require.Empty(t, listRemovals("customer")["removal"].sendPoints(cluster.nodes[0], chunk...))
+		}
+	}
+	require.EqualValues(t, len(points), cluster.sumValues("orders"))
+}
+
+func TestMergedDeltasOfManyAlignedRequestsAddUp(t *testing.T) {
+	for _, replicas := range [][]string{{""}, {"a", "b"}} {
+		cluster, points := startClusterOfForwarders(t, 1), listCustomerDeltas(200, 1)
+		for _, replica := range slices.Concat(replicas, replicas[:1]) {
+			for _, point := range points {
+				require.Empty(t, labelChange{extraLabels: []string{"customer=", "__replica__=" + replica}}.sendPoints(cluster.nodes[0], point))
+			}
+			slices.Reverse(points)
+		}
+		require.EqualValues(t, len(points), cluster.sumValues("orders"))
+	}
+}
+
+func TestUpgradeToVersion8KeepsTheIdentitiesOfDeltas(t *testing.T) {
+	for _, count := range []int{3, 30} {
+		cluster, change, points := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("customer")["removal"], listCustomerDeltas(2*count, 1)
+		for _, version := range []topology.ClusterVersion{topology.ClusterVersion7, topology.ClusterVersion8, topology.ClusterVersion7} {
+			if cluster.layout.ClusterVersion = version; version == topology.ClusterVersion8 {
+				require.Empty(t, change.sendPoints(cluster.nodes[0], points[count:]...))
+			}
+			require.Empty(t, change.sendPoints(cluster.nodes[0], points[:count]...))
+		}
+		require.Empty(t, change.sendPoints(cluster.nodes[0], points...))
+		require.EqualValues(t, len(points), cluster.sumValues("orders"))
+	}
+}
+
 func TestUpgradeKeepsTheIdentityOfASumOfMergedDeltas(t *testing.T) {
 	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("customer")["removal"]
 	cluster.layout.ClusterVersion, cluster.layout.FoundingVersion = topology.ClusterVersion6, topology.ClusterVersion6

@@ -6,20 +6,28 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest/otlp"
-	"panedb/internal/partition"
 )
 
 // A delta with a known identity is normally a resend, even within one request: a Collector can batch a retry with its
 // original. But it keeps their Metric messages apart, so the equal deltas of one message are distinct. So are those of one
 // request whose scope has several writers. Each gets its ordinal as a part of its identity, which a resend repeats.
 
-// distinguishDelta follows changeLabels. It returns what point adds to its identity from the merge switch on, which is mostly 0.
-func (r *request) distinguishDelta(point *otlp.PointRows) (addedHash uint64) {
+// deltaHashes are what describes a point from the merge switch on.
+type deltaHashes struct {
+	// added is what the point adds to its identity, which is mostly 0.
+	added, values uint64
+	// hasOrdinal is set unless the point is the first of its equal ones.
+	hasOrdinal bool
+}
+
+// distinguishDelta follows changeLabels.
+func (r *request) distinguishDelta(point *otlp.PointRows) deltaHashes {
 	row, message := &r.batch.Rows[point.Start], point.Delta.Message
 	valueHash := r.hashValues(point)
-	// Within a sum, a partition cannot compare the values of two deltas with one identity.
+	hashes := deltaHashes{values: valueHash}
+	// Unequal deltas of these streams add up, where others conflict.
 	if point.Delta.HasSeveralWriters || row.DiscardedLabels != 0 {
-		addedHash = valueHash
+		hashes.added = valueHash
 	}
 	if point.Delta.HasSeveralWriters {
 		message = 0
@@ -33,26 +41,10 @@ func (r *request) distinguishDelta(point *otlp.PointRows) (addedHash uint64) {
 		r.deltaCounts = map[uint64]uint32{}
 	}
 	if ordinal := r.deltaCounts[key]; ordinal > 0 {
-		addedHash = mixHashes(valueHash, uint64(ordinal))
+		hashes.added, hashes.hasOrdinal = mixHashes(valueHash, uint64(ordinal)), true
 	}
 	r.deltaCounts[key]++
-	return addedHash
-}
-
-// resolveTagCollision changes the tag of the row at index if another identity has it. A tag keeps 32 bits,
-// so two of 10,000 merged deltas have equal ones in 1% of exports. Any order of the two gives the same tags.
-func (r *request) resolveTagCollision(index int, identity uint64) {
-	if r.tagOwners == nil {
-		r.tagOwners = map[uint64]uint64{}
-	}
-	row, tag := &r.batch.Rows[index], &r.deltaTags[index]
-	for ; ; *tag = partition.NewDeltaTag(mixHashes(uint64(tag.WithDuration(-1))), tag.GetDuration()) {
-		key := mixHashes(row.Hash.Lo, uint64(row.Sender), uint64(row.Timestamp), uint64(tag.WithDuration(-1)))
-		if owner, isTaken := r.tagOwners[key]; !isTaken || owner == identity {
-			r.tagOwners[key] = identity
-			return
-		}
-	}
+	return hashes
 }
 
 // hashValues covers all rows of point, so that they are either all resends or all new.

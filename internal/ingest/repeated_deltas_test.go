@@ -142,7 +142,7 @@ func TestRestoreFromBeforeTheMergeSwitchDoublesNoDelta(t *testing.T) {
 	samples, service := source.listSamples(), target.nodes[0].service
 	service.config.GetReplicaDeltas = func() topology.ReplicaDeltas { return topology.UndeclaredDeltas }
 	states := []SenderState{{samples[0].Labels, encoded}}
-	service.RemoveForeignIdentities(states, testNow+1)
+	service.ConvertForeignIdentities(states, 0, testNow+1)
 	require.NoError(t, service.RestoreSenderStates(t.Context(), states, 0))
 	require.NoError(t, service.Append(t.Context(), samples, AppendOptions{Imported: true}))
 	labelChange{}.saveExports(target.nodes[0], export)

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 )
 
 // restoreAcrossMergeSwitch restores what send writes to a cluster of version 6. It returns the
-// target, which was founded at version 7, and has received liveSends before the restore.
+// target, which has no merge switch, and has received liveSends before the restore.
 func restoreAcrossMergeSwitch(t *testing.T, mode topology.ReplicaDeltas, send func(source *testNode), liveSends ...func(target *testNode)) *testCluster {
 	source, target := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 	source.layout.ClusterVersion, source.layout.FoundingVersion = topology.ClusterVersion6, topology.ClusterVersion6
@@ -36,12 +37,13 @@ func restoreAcrossMergeSwitch(t *testing.T, mode topology.ReplicaDeltas, send fu
 				states = append(states, SenderState{reader.Labels(ids[index]), encoded})
 			}
 		}
-		service.RemoveForeignIdentities(states, testNow+topology.LookbackDelta)
+		service.ConvertForeignIdentities(states, 0, testNow+topology.LookbackDelta)
 		require.NoError(t, service.RestoreSenderStates(t.Context(), states, 0))
 	}
 	restoreStates(partition.Identities)
-	if err := service.Append(t.Context(), source.listSamples(), AppendOptions{Imported: true}); err != nil {
-		require.ErrorContains(t, err, "sample-conflict")
+	samples := source.listSamples()
+	for range 2 {
+		require.NoError(t, service.Append(t.Context(), samples, AppendOptions{Imported: true}))
 	}
 	restoreStates(partition.Elections)
 	return target
@@ -74,32 +76,67 @@ func TestRestoreAcrossTheMergeSwitchDoublesNoChangedDeltaOfAPair(t *testing.T) {
 	}
 }
 
-// This is an expected failure: the correct total is 2.
-func TestEqualDeltaAfterARestoreAcrossTheMergeSwitchIsLost(t *testing.T) {
+func TestEqualDeltaBesideARestoreAcrossTheMergeSwitchAddsUp(t *testing.T) {
 	points := listCustomerDeltas(2, 1)
 	points[1].Attributes = points[0].Attributes // Only their starts differ.
 	for _, change := range []labelChange{{}, listRemovals("customer")["removal"]} {
-		target := restoreAcrossMergeSwitch(t, topology.UndeclaredDeltas, func(source *testNode) { require.Empty(t, change.sendPoints(source, points[0])) })
-		require.Empty(t, change.sendPoints(target.nodes[0], points[1]))
-		require.EqualValues(t, 1, target.sumValues("orders"))
+		sendPoint := func(index int) func(*testNode) {
+			return func(node *testNode) { require.Empty(t, change.sendPoints(node, points[index])) }
+		}
+		for _, liveSends := range [][]func(*testNode){nil, {sendPoint(1)}} {
+			target := restoreAcrossMergeSwitch(t, topology.UndeclaredDeltas, sendPoint(0), liveSends...)
+			require.Empty(t, change.sendPoints(target.nodes[0], points...))
+			require.EqualValues(t, 2, target.sumValues("orders"))
+		}
 	}
 }
 
-// This is an expected failure: the correct total is 10.
-func TestRegroupedResendBeforeARestoreAcrossTheMergeSwitchDoubles(t *testing.T) {
-	points, change := listCustomerDeltas(10, 1), listRemovals("customer")["removal"]
-	target := restoreAcrossMergeSwitch(t, topology.UndeclaredDeltas, func(source *testNode) {
-		for _, point := range points {
-			require.Empty(t, change.sendPoints(source, point))
+// The source has sums if the deltas have one interval, and a request has over four of them.
+func TestDeltasOfBothSidesOfARestoreAcrossTheMergeSwitchCountOnce(t *testing.T) {
+	for name, change := range listRemovals("customer") {
+		for _, test := range []struct {
+			hasOneInterval           bool
+			sourceLength, liveLength int
+		}{{false, 1, 10}, {false, 10, 1}, {true, 1, 10}, {true, 2, 3}, {true, 10, 10}, {true, 5, 5}} {
+			points := listCustomerDeltas(10, 1)
+			for index := range points {
+				if points[index].Value = float64(int(1) << index); test.hasOneInterval {
+					points[index].Start = points[0].Start
+				}
+			}
+			sendChunks := func(length int) func(*testNode) {
+				return func(node *testNode) {
+					for chunk := range slices.Chunk(points, length) {
+						require.Empty(t, change.sendPoints(node, chunk...), "%s %v", name, test)
+					}
+				}
+			}
+			for _, liveSends := range [][]func(*testNode){nil, {sendChunks(test.liveLength)}} {
+				target := restoreAcrossMergeSwitch(t, topology.UndeclaredDeltas, sendChunks(test.sourceLength), liveSends...)
+				sendChunks(test.liveLength)(target.nodes[0])
+				require.EqualValues(t, 1023, target.sumValues("orders"), "%s %v", name, test)
+			}
 		}
-	}, func(target *testNode) { require.Empty(t, change.sendPoints(target, points...)) })
-	require.EqualValues(t, 19, target.sumValues("orders"))
+	}
 }
 
-// This is an expected failure: the correct result is a total of 105, or a refusal.
-func TestUnequalDeltaWithTheIdentityOfASummedOneIsLost(t *testing.T) {
+// The record of such a sum does not show its deltas.
+func TestPartOfARestoredSumFromBeforeTheMergeSwitchConflicts(t *testing.T) {
+	points, change := listCustomerDeltas(10, 1), listRemovals("customer")["removal"]
+	for index := range points {
+		points[index].Start = points[0].Start
+	}
+	target := restoreAcrossMergeSwitch(t, topology.UndeclaredDeltas, func(source *testNode) { require.Empty(t, change.sendPoints(source, points...)) })
+	require.Contains(t, change.sendPoints(target.nodes[0], points[:3]...), "sample-conflict: 3 refused")
+	require.EqualValues(t, 10, target.sumValues("orders"))
+}
+
+func TestUnequalDeltaWithTheIdentityOfASummedOneConflicts(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 	labelChange{}.saveExports(cluster.nodes[0], formatEqualDeltas("library", 0, 1, 1, 1, 1, 1))
-	labelChange{}.saveExports(cluster.nodes[0], formatEqualDeltas("library", 0, 100))
-	require.EqualValues(t, 5, cluster.sumValues("orders"))
+	for _, watermark := range []int64{testNow - 60_000, testNow + 2*topology.MaxLateness} {
+		cluster.closeEpoch(watermark)
+		body := formatRequest(formatEqualDeltas("library", 0, 100, 1, 1))
+		require.Contains(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String(), ": 1 refused")
+	}
 }

@@ -2,12 +2,13 @@ package ingest
 
 import (
 	"context"
-	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
+	"panedb/internal/partition/delta"
 	"panedb/internal/topology"
 )
 
@@ -54,17 +55,40 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
 }
 
-// RemoveForeignIdentities takes the merge switch of the source of validated states. Between that and the switch of this
-// cluster, the two give some deltas different identities. A delta without one is compared by its time and value instead.
-// Only the record of a delta of a pair shows whether its identity is equal in both.
-func (s *Service) RemoveForeignIdentities(states []SenderState, sourceSwitchTime int64) {
-	switchTime, isChosen := s.getSwitchTime(&s.mergeSwitch)
-	if !isChosen && s.config.View.Map().FoundingVersion >= s.mergeSwitch.version {
-		switchTime = math.MinInt64
+// ConvertForeignIdentities takes the switches of the source of validated states, which are 0 if it had none. Between its merge
+// switch and that of this cluster, the two give some deltas different identities. A record of that time stays if it shows
+// that it is none of those, or if partitions can compare it as a former one. Any other delta is compared by time and value.
+func (s *Service) ConvertForeignIdentities(states []SenderState, sourceIdentitySwitch, sourceMergeSwitch int64) {
+	cluster := s.config.View.Map()
+	getOwnSwitch := func(target *upgradeSwitch) int64 {
+		if switchTime, isChosen := s.getSwitchTime(target); isChosen || cluster.FoundingVersion < target.version {
+			return switchTime
+		}
+		return 0
+	}
+	mergeSwitch, minFormerTime := getOwnSwitch(&s.mergeSwitch), max(getOwnSwitch(&s.identitySwitch), sourceIdentitySwitch)
+	if mergeSwitch == sourceMergeSwitch {
+		return
+	}
+	isForeign := func(record delta.Record) bool {
+		return (record.GetEnd() < mergeSwitch) != (record.GetEnd() < sourceMergeSwitch)
 	}
 	for index := range states {
 		state := &states[index]
-		hasOneWriter := !otlp.HasSeveralWriters(state.Labels)
-		state.Encoded = partition.RemoveDeltaRecords(state.Encoded, min(switchTime, sourceSwitchTime), max(switchTime, sourceSwitchTime), hasOneWriter)
+		state.Encoded = partition.ChangeDeltaRecords(state.Encoded, func(records []delta.Record) (kept []delta.Record) {
+			hasSeveralWriters := otlp.HasSeveralWriters(state.Labels)
+			hasChangedDelta := slices.ContainsFunc(records, func(record delta.Record) bool { return record.HasFormerIdentity() })
+			for _, record := range records {
+				switch {
+				case !isForeign(record), record.Sender != 0 && record.Origin == 0 && !hasSeveralWriters, record.Sender == 0 && record.Check != 0 && !hasChangedDelta:
+				case record.Sender == 0 && record.GetEnd() >= max(mergeSwitch, minFormerTime) && cluster.ClusterVersion >= topology.ClusterVersion8:
+					record.MarkFormer()
+				default:
+					continue
+				}
+				kept = append(kept, record)
+			}
+			return kept
+		})
 	}
 }

@@ -44,11 +44,14 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	if write.mergesStreams {
 		a.countSummableDeltas()
 	}
+	if write.mergesStreams && len(write.mergeTags) > 0 {
+		a.compareWithFormerDeltas()
+	}
 	for index, id := range write.references[:count] {
 		if write.mergesStreams && len(write.senders) > 0 {
 			a.saveSumsOfOtherSender(index)
 		}
-		if len(write.mergeTags) > 0 && write.getDeltaTag(index) != 0 {
+		if len(write.mergeTags) > 0 && write.getDeltaTag(index) != 0 && write.getSender(index) != 0 {
 			a.identifyCopiedDelta(index)
 		}
 		switch outcome := a.outcomes[index]; {

@@ -70,6 +70,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
 	r.hasVersion7 = r.hasVersion7 || applied.clusterVersion >= topology.ClusterVersion7
 	r.hasVersion8 = r.hasVersion8 || applied.clusterVersion >= topology.ClusterVersion8
+	r.deltas.HasWideShifts = r.hasVersion8
 	if !r.hasVersion6 && applied.clusterVersion >= topology.ClusterVersion6 {
 		r.hasVersion6 = true
 		r.pairs.EnableVersion6()

@@ -35,9 +35,9 @@ type sumKey struct {
 type pendingSum struct {
 	key     sumKey
 	indexes []int
-	// tags has the tag of each of indexes, and repeats the indexes of their further copies in the write.
-	tags    map[DeltaTag]int
-	repeats []int
+	// identities has that of each of indexes, and repeats the indexes of their further copies in the write.
+	identities map[uint64]int
+	repeats    []int
 }
 
 // sumTable is the part of an appender for a write with mergesStreams.
@@ -69,12 +69,12 @@ func (a *appender) countSummableDeltas() {
 // addToSum reports whether the delta at index has become a part of a pendingSum. The caller must then skip it.
 func (a *appender) addToSum(index int) (isAdded bool) {
 	write, key := a.write, a.getSumKey(index)
-	total, tag := write.values[index], write.deltas[index].WithDuration(-1)
+	total, added := write.values[index], write.newDeltaRecord(index)
 	if key.isHistogram {
 		total = write.histograms[index].Sum
 	}
 	if a.sums.deltaCounts[key] <= maxSeparateDeltas || math.IsNaN(total) || math.IsInf(total, 0) ||
-		!key.isLate && delta.Find(a.replica.deltas.ListRecords(key.id, write.timestamps[index]), write.timestamps[index], tag) != nil {
+		!key.isLate && delta.Find(a.replica.deltas.ListRecords(key.id, added.Timestamp), &added) != nil {
 		return false
 	}
 	sums := a.sums.pending[key.id]
@@ -83,13 +83,13 @@ func (a *appender) addToSum(index int) (isAdded bool) {
 		position--
 	}
 	if position < 0 {
-		position, sums = len(sums), append(sums, &pendingSum{key: key, tags: map[DeltaTag]int{}})
+		position, sums = len(sums), append(sums, &pendingSum{key: key, identities: map[uint64]int{}})
 		a.sums.pending[key.id], a.sums.pendingIDs = sums, append(a.sums.pendingIDs, key.id)
 	}
 	sum := sums[position]
 	a.outcomes[index] = summed
-	if first, isRepeated := sum.tags[tag]; !isRepeated {
-		sum.tags[tag], sum.indexes = index, append(sum.indexes, index)
+	if first, isRepeated := sum.identities[added.GetIdentity()]; !isRepeated {
+		sum.identities[added.GetIdentity()], sum.indexes = index, append(sum.indexes, index)
 	} else if write.values[first] == write.values[index] && (!key.isHistogram || write.histograms[first].Equals(write.histograms[index])) {
 		sum.repeats = append(sum.repeats, index)
 	} else {
@@ -160,7 +160,7 @@ func (a *appender) appendSum(sum *pendingSum) (timestamp int64, outcome store.Ou
 		return outcomes[0]
 	}
 	if sum.key.isLate {
-		timestamp, maxTime := delta.GetSumRange(records)
+		timestamp, maxTime := delta.GetSumRange(records, delta.MaxShift)
 		for outcome = appendAt(timestamp); outcome == store.Conflict && timestamp < maxTime && r.store.HasSample(id, timestamp+1, timestamp+1); {
 			timestamp++
 			outcome = appendAt(timestamp)
@@ -180,16 +180,18 @@ func (a *appender) appendSum(sum *pendingSum) (timestamp int64, outcome store.Ou
 // acknowledgeSummedDelta reports whether a saved sum has the delta at index, and then sets its outcome. A restore can
 // leave the records of a sum without its sample. They are then removed, so that the resend is saved.
 func (a *appender) acknowledgeSummedDelta(index int) (isSaved bool) {
-	r, id, end := a.replica, a.write.references[index], a.write.timestamps[index]
-	record := delta.Find(r.deltas.ListRecords(id, end), end, a.write.deltas[index])
+	r, id, added := a.replica, a.write.references[index], a.write.newDeltaRecord(index)
+	record := delta.Find(r.deltas.ListRecords(id, added.Timestamp), &added)
 	switch {
-	case record == nil || end < r.GetOldestAcceptedTime() || !r.deltas.IsInSum(id, record.Timestamp):
+	case record == nil || added.Timestamp < r.GetOldestAcceptedTime() || !r.deltas.IsInSum(id, record.Timestamp):
 		return false
 	case record.IsRestored() && !r.store.HasSample(id, record.Timestamp, record.Timestamp):
 		r.deltas.Remove(id, record.Timestamp)
 		return false
-	case record.Sender != a.write.getSender(index):
+	case record.Sender != added.Sender:
 		a.outcomes[index] = deduplicated
+	case record.Check.ConflictsWith(added.Check):
+		a.outcomes[index] = store.Conflict
 	default:
 		a.outcomes[index] = store.Duplicate
 	}
@@ -199,10 +201,10 @@ func (a *appender) acknowledgeSummedDelta(index int) (isSaved bool) {
 // acknowledgeExpiredDeltas follows findMovedDeltas. The resend of a part of an expired sum has another value than its sample.
 func (a *appender) acknowledgeExpiredDeltas() {
 	r, write := a.replica, a.write
-	for index, tag := range write.deltas {
+	for index := range write.deltas {
 		outcome, end := a.outcomes[index], write.timestamps[index]
 		if (outcome == store.Conflict || outcome == store.TooLate) && end < r.GetOldestAcceptedTime() &&
-			(r.expiredDeltas.Contains(write.references[index], end, tag) || r.expiredDeltas.HasCopy(write.references[index], write.newDeltaRecord(index))) {
+			r.expiredDeltas.Contains(write.references[index], write.newDeltaRecord(index)) {
 			a.outcomes[index] = store.Duplicate
 		}
 	}

@@ -2,10 +2,12 @@ package partition
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/partition/delta"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -67,4 +69,38 @@ func TestResendOfASumThatABackupLacksIsSaved(t *testing.T) {
 	target.restoreFrom(source.pairTest, nil)
 	require.Empty(t, target.applyDeltas(list, nil).Refused)
 	require.EqualValues(t, 1<<30-1, target.sumSamples())
+}
+
+func TestDeltasMoveByUpToASecondThroughRestartsAndRestores(t *testing.T) {
+	source, target := newVersion8PairTest(t), newVersion8PairTest(t)
+	sendAll := func(p *pairTest) {
+		for identity := range uint64(delta.MaxWideShift + 1) {
+			require.Zero(t, p.sendDeltas(0, identity))
+		}
+		require.Equal(t, 1, p.sendDeltas(0, delta.MaxWideShift+1))
+		p.restart()
+	}
+	sendAll(source)
+	sendAll(source)
+	source.advanceWatermark(15_000)
+	require.Equal(t, topology.ClusterVersion8, GetMinStateVersion(source.local.ExportSenderStates(Identities, []store.SeriesID{0})[0]))
+	require.Zero(t, target.sendDeltas(0, 700, 30))
+	target.restoreFrom(source, readSamples(t, source.local, source.local.LastBarrier()))
+	sendAll(target)
+	values, _ := target.finishSeries()
+	require.Len(t, values, delta.MaxWideShift+1)
+}
+
+func TestTakeoverSavesAllHeldDeltasOfOneMillisecond(t *testing.T) {
+	const count = 1500
+	h := newMergingHistory(newVersion8PairTest(t))
+	h.replicaDeltas = topology.IndependentDeltas
+	h.applyDeltas([]testDelta{{0, -30_000, -20_000}}, []SenderID{1})
+	var held []testDelta
+	for index := range int64(count) {
+		held = append(held, testDelta{1 + index, -10_000, 0})
+	}
+	require.Equal(t, count, h.applyDeltas(held, slices.Repeat([]SenderID{2}, count)).Deduplicated)
+	h.advanceWatermark(30_000)
+	require.EqualValues(t, count*(count+1)/2, h.sumSamples())
 }

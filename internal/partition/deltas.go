@@ -30,6 +30,26 @@ func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
 	return flags &^ holdsDeltas
 }
 
+// newDeltaRecord describes the delta at index, with its end as the Timestamp.
+func (w *writeCommand) newDeltaRecord(index int) delta.Record {
+	record := delta.Record{Timestamp: w.timestamps[index], Tag: w.deltas[index], Sender: w.getSender(index)}
+	if len(w.mergeTags) > 0 && record.Tag != 0 {
+		if record.Origin, record.Check = uint32(w.mergeTags[index]), delta.Check(w.mergeTags[index]>>32); record.Sender != 0 {
+			record.Origin = delta.NewOrigin(record.Origin, w.mergesStreams)
+		}
+	}
+	return record
+}
+
+// identifyCopiedDelta gives the delta at index the identity of the copy that another sender has delivered, if there is one.
+func (a *appender) identifyCopiedDelta(index int) {
+	write := a.write
+	records := a.replica.deltas.ListRecords(write.references[index], a.replica.GetOldestAcceptedTime())
+	if saved := delta.FindCopy(records, write.newDeltaRecord(index)); saved != nil {
+		write.deltas[index], write.mergeTags[index] = saved.Tag, NewDeltaMergeTag(write.mergeTags[index].getHash(), saved.Check)
+	}
+}
+
 // placeDelta sets the timestamp at which the delta at index is appended, or else its outcome.
 func (a *appender) placeDelta(index int) {
 	write, oldestTime := a.write, a.replica.GetOldestAcceptedTime()
@@ -111,7 +131,7 @@ func (a *appender) refuseUnknownLateDeltas() {
 	r, write := a.replica, a.write
 	for index, tag := range write.deltas {
 		if end := write.timestamps[index]; tag != 0 && a.outcomes[index] == store.Duplicate && end < r.GetOldestAcceptedTime() &&
-			r.expiredDeltas.IsUnsaved(write.references[index], end, tag) && !r.expiredDeltas.HasCopy(write.references[index], write.newDeltaRecord(index)) {
+			r.expiredDeltas.IsUnsaved(write.references[index], write.newDeltaRecord(index)) {
 			a.outcomes[index] = store.TooLate
 		}
 	}

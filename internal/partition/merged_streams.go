@@ -15,12 +15,17 @@ import (
 // of a pair, as the host of a collector does, or the runs of one process. So they distinguish only the samples of one sender,
 // and a stream that starts after the last sample of another takes over its series.
 
-// MergeTag describes an OTLP sample of which a label was removed or overwritten, and is 0 for any other.
+// MergeTag describes an OTLP sample of which a label was removed or overwritten, and is 0 for any other. For a delta, it completes the DeltaTag.
 type MergeTag uint64
 
-// NewMergeTag takes a hash of those labels or, for a delta, of the rest, and the milliseconds from the start of the stream to the sample.
+// NewMergeTag takes a hash of those labels, and the milliseconds from the start of the stream to the sample.
 func NewMergeTag(hash uint32, age int64) MergeTag {
 	return MergeTag(min(uint64(age), math.MaxUint32))<<32 | MergeTag(max(hash, 1))
+}
+
+// NewDeltaMergeTag takes the fields of a delta.Record. Before topology.ClusterVersion8, check is 0, and so is the origin without a sender.
+func NewDeltaMergeTag(origin uint32, check delta.Check) MergeTag {
+	return MergeTag(check)<<32 | MergeTag(origin)
 }
 
 // EndingTag is that of a sample that belongs to no stream, and lets any other take its series over.
@@ -168,22 +173,5 @@ func (s *senderStreams) encode(encoder *wire.Encoder) {
 func (s *senderStreams) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		s.getOrCreateTable(decoder.Uint32()).decode(decoder)
-	}
-}
-
-// newDeltaRecord describes the delta at index, with its end as the Timestamp.
-func (w *writeCommand) newDeltaRecord(index int) delta.Record {
-	record := delta.Record{Timestamp: w.timestamps[index], Tag: w.deltas[index], Sender: w.getSender(index)}
-	if len(w.mergeTags) > 0 {
-		record.Origin = delta.NewOrigin(w.mergeTags[index].getHash(), w.mergesStreams)
-	}
-	return record
-}
-
-// identifyCopiedDelta gives the delta at index the tag of the copy that another sender has delivered, if there is one.
-func (a *appender) identifyCopiedDelta(index int) {
-	records := a.replica.deltas.ListRecords(a.write.references[index], a.replica.GetOldestAcceptedTime())
-	if saved := delta.FindCopy(records, a.write.newDeltaRecord(index)); saved != nil {
-		a.write.deltas[index] = saved.Tag
 	}
 }

@@ -29,6 +29,9 @@ func (w *writeCommand) loadSample(sample *pair.Sample, index int) {
 	sample.Series, sample.Sender = w.references[index], w.getSender(index)
 	sample.Timestamp, sample.Value, sample.IsMarker = w.timestamps[index], w.values[index], w.isStaleMarker(index)
 	sample.Delta, sample.ReplicaDeltas = w.getDeltaTag(index), w.replicaDeltas
+	if sample.Delta != 0 {
+		sample.DeltaCheck = w.newDeltaRecord(index).Check
+	}
 	if len(w.histograms) > 0 {
 		sample.Histogram = w.histograms[index]
 	}
@@ -130,7 +133,7 @@ func (r *Replica) saveDueSamples() {
 	}
 	if due := r.pairs.TakeDueDeltas(); len(due) > 0 {
 		write := newDeltaCommand(due)
-		write.isElected = true
+		write.isElected, write.mergesStreams = true, r.hasVersion8
 		r.saveSamples(&applyScratch{command: write})
 	}
 }

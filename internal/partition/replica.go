@@ -124,7 +124,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
 	r.pairs.HasVersion6 = r.hasVersion6
 	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)
-	r.deltas.OnResize = r.chargeDeltaTenant
+	r.deltas.OnResize, r.deltas.HasWideShifts = r.chargeDeltaTenant, r.hasVersion8
 	r.recountDeltaTenants(r.deltas.IterateSizes)
 	r.chargeMemory()
 	r.active.attach(set, r.store)

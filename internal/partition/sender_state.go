@@ -49,6 +49,9 @@ func (p StatePart) GetMinVersion() topology.ClusterVersion {
 // GetMinStateVersion returns the first cluster version that can restore a validated state.
 func GetMinStateVersion(encoded []byte) topology.ClusterVersion {
 	state, _ := decodeSenderState(encoded)
+	if slices.ContainsFunc(state.records, func(record delta.Record) bool { return record.NeedsVersion8() }) {
+		return topology.ClusterVersion8
+	}
 	for index, record := range state.records {
 		if record.HasWideOrigin() || index > 0 && record.Timestamp == state.records[index-1].Timestamp {
 			return topology.ClusterVersion7
@@ -99,17 +102,13 @@ func encodeIdentities(spans []ownership, records []delta.Record) []byte {
 	return encoder.Bytes
 }
 
-// RemoveDeltaRecords returns a validated state without the records of the samples from minTime to before endTime.
-// With keepsUnchanged, those that show that no label was changed stay: they have a sender and no origin.
-func RemoveDeltaRecords(encoded []byte, minTime, endTime int64, keepsUnchanged bool) []byte {
+// ChangeDeltaRecords returns a validated state with the result of change, which takes its records and may modify them.
+func ChangeDeltaRecords(encoded []byte, change func([]delta.Record) []delta.Record) []byte {
 	state, _ := decodeSenderState(encoded)
 	if state.part != Identities {
 		return encoded
 	}
-	return encodeIdentities(state.ownerships, slices.DeleteFunc(state.records, func(record delta.Record) bool {
-		isUnchanged := record.Sender != 0 && record.Origin == 0
-		return record.Timestamp >= minTime && record.Timestamp < endTime && (!keepsUnchanged || !isUnchanged)
-	}))
+	return encodeIdentities(state.ownerships, change(state.records))
 }
 
 func encodeElection(state *pair.SeriesState) []byte {
@@ -227,6 +226,8 @@ func (a *appender) placeRestoredDelta(index int) {
 	r := a.replica
 	if record := r.deltas.FindRestored(a.write.references[index], a.write.timestamps[index], r.GetOldestAcceptedTime()); record != nil && a.outcomes[index] != collided {
 		a.outcomes[index] = store.Saved
-		a.moveSample(index, record.Timestamp)
+		if a.moveSample(index, record.Timestamp); record.IsFormer() {
+			a.compareFormerSample(index, *record)
+		}
 	}
 }

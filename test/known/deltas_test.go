@@ -47,13 +47,13 @@ func TestEqualDeltasOfTwoClientsInDifferentRequestsCountOnce(t *testing.T) {
 	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
 }
 
-func TestMergedDeltasOfManyAlignedRequestsAreRefused(t *testing.T) {
+func TestMergedDeltasOfOverAThousandAlignedRequestsAreRefused(t *testing.T) {
 	nodeURL, end := startNode(t)
-	for pod := range 20 {
+	for pod := range 1003 {
 		stream := otlptest.Stream{Resource: otlptest.Attributes{"service.instance.id": fmt.Sprint(pod)}, Name: "orders", Kind: otlptest.DeltaSum}
 		exportPoints(t, nodeURL+"/otlp/v1/metrics?extra_label=instance=", stream.NewPoint(end-1000, 1))
 	}
-	expectBug(t, 20, 17, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
+	expectBug(t, 1003, 1000, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
 }
 
 func TestUnknownDeltaBeforeTheKeptIdentitiesIsTakenForAResend(t *testing.T) {

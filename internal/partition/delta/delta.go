@@ -7,12 +7,15 @@ package delta
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
-// MaxShift is the most milliseconds by which a delta is stored after its end.
-const MaxShift = 16
+// MaxWideShift is the most milliseconds by which a delta is stored after its end, and MaxShift that before topology.ClusterVersion8.
+const MaxShift, MaxWideShift = 16, 999
 
 // Tag describes a sample that is a delta, and is 0 for any other.
 type Tag uint64
@@ -33,16 +36,40 @@ func (t Tag) GetDuration() int64 { return int64(t>>32) - 1 }
 
 func (t Tag) getIdentity() uint32 { return uint32(t) }
 
+// Check tells apart the deltas with an equal Tag. It is 0, which agrees with any other, before topology.ClusterVersion8.
+// Its high half is a further part of the identity, and its low half also covers the value, which a sum does not show.
+type Check uint32
+
+// NewCheck takes the identity of NewTag, and a hash of the values.
+func NewCheck(identity, valueHash uint64) Check {
+	return max(Check(identity>>48)<<16|Check(uint16(xxh3.HashSeed(nil, identity+valueHash))), 1)
+}
+
+func (c Check) hasIdentityOf(other Check) bool { return c == 0 || other == 0 || c>>16 == other>>16 }
+
+// ConflictsWith reports whether two deltas with one identity have different values.
+func (c Check) ConflictsWith(other Check) bool { return c != 0 && other != 0 && c != other }
+
 // Record is the delta that is saved at Timestamp.
 type Record struct {
 	Timestamp int64
 	Tag       Tag
 	Sender    uint32 // the pair.SenderID that delivered it first
 	// Origin is equal for the copies of a delta whose identities differ between senders, and 0 for any other delta.
+	// Without a sender, it is the former identity; see former.go.
 	Origin uint32
-	shift  uint8
+	Check  Check
+	shift  uint16
 	// sourceShift is 1 plus the shift in the source of a backup, or 0 if the delta is not restored.
-	sourceShift uint8
+	sourceShift uint16
+}
+
+// GetIdentity is equal for a delta and its resend, if both have a Check or neither.
+func (r *Record) GetIdentity() uint64 { return uint64(r.Check>>16)<<32 | uint64(r.Tag.getIdentity()) }
+
+// NeedsVersion8 reports whether only topology.ClusterVersion8 can decode the record.
+func (r *Record) NeedsVersion8() bool {
+	return r.Check != 0 || r.shift > MaxShift || r.sourceShift > MaxShift+1
 }
 
 // NewOrigin returns a Record.Origin, which is 0 only if hash is. Its high half is 0 unless isWide, which needs topology.ClusterVersion7.
@@ -55,7 +82,7 @@ func NewOrigin(hash uint32, isWide bool) uint32 {
 }
 
 // HasWideOrigin reports whether NewOrigin has set the high half of Origin.
-func (r *Record) HasWideOrigin() bool { return r.Origin > math.MaxUint16 }
+func (r *Record) HasWideOrigin() bool { return r.Sender != 0 && r.Origin > math.MaxUint16 }
 
 func (r *Record) hasOriginOf(other *Record) bool {
 	return r.Origin == other.Origin || r.HasWideOrigin() != other.HasWideOrigin() && uint16(r.Origin) == uint16(other.Origin)
@@ -74,20 +101,46 @@ func Search(records []Record, timestamp int64) (index int, isEqual bool) {
 	return slices.BinarySearchFunc(records, timestamp, func(record Record, target int64) int { return cmp.Compare(record.Timestamp, target) })
 }
 
-// Find returns the one of the ascending records that has end and the identity of tag, or nil.
-func Find(records []Record, end int64, tag Tag) *Record {
+// Find returns the one of the ascending records that has the identity of the delta sought, or nil.
+func Find(records []Record, sought *Record) *Record {
+	end, identity := sought.GetEnd(), sought.Tag.getIdentity()
 	first, _ := Search(records, end)
-	for records = records[first:]; len(records) > 0 && records[0].Timestamp <= end+MaxShift; {
-		length := 1
-		if len(records) > 1 && records[1].Timestamp == records[0].Timestamp {
-			length, _ = Search(records, records[0].Timestamp+1)
+	for sample := range IterateSamples(records[first:]) {
+		if sample[0].Timestamp > end+MaxWideShift {
+			break
 		}
-		if index, isFound := slices.BinarySearchFunc(records[:length], tag.getIdentity(), compareIdentity); isFound {
-			return &records[index]
+		index := 0
+		if len(sample) > 1 {
+			index, _ = slices.BinarySearchFunc(sample, identity, compareIdentity)
 		}
-		records = records[length:]
+		for ; index < len(sample) && sample[index].Tag.getIdentity() == identity; index++ {
+			if record := &sample[index]; record.Check.hasIdentityOf(sought.Check) && (record.Timestamp <= end+MaxShift || record.GetEnd() == end) {
+				return record
+			}
+		}
 	}
 	return nil
+}
+
+// IterateSamples yields each run of the ascending records with one Timestamp.
+func IterateSamples(records []Record) iter.Seq[[]Record] {
+	return func(yield func([]Record) bool) {
+		for rest := records; len(rest) > 0; {
+			length := countFirstSample(rest)
+			if !yield(rest[:length]) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
+}
+
+func countFirstSample(records []Record) (length int) {
+	if len(records) == 1 || records[1].Timestamp != records[0].Timestamp {
+		return 1
+	}
+	length, _ = Search(records, records[0].Timestamp+1)
+	return length
 }
 
 func compareIdentity(record Record, identity uint32) int {
@@ -98,12 +151,12 @@ func compareIdentity(record Record, identity uint32) int {
 // It returns nil if there is none, or if added has a record with its own identity.
 func FindCopy(records []Record, added Record) *Record {
 	end := added.Timestamp
-	if added.Origin == 0 || Find(records, end, added.Tag) != nil {
+	if added.Origin == 0 || added.Sender == 0 || Find(records, &added) != nil {
 		return nil
 	}
-	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
+	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxWideShift; index++ {
 		record := &records[index]
-		if record.hasOriginOf(&added) && record.Sender != added.Sender && record.GetEnd() == end && record.Tag.GetDuration() == added.Tag.GetDuration() {
+		if record.hasOriginOf(&added) && record.Sender != 0 && record.Sender != added.Sender && record.GetEnd() == end && record.Tag.GetDuration() == added.Tag.GetDuration() {
 			return record
 		}
 	}

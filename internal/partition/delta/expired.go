@@ -20,8 +20,8 @@ type ExpiredSet struct {
 }
 
 // getExpiredKey has the second of end in its high half, and a hash in its low one.
-func getExpiredKey(id store.SeriesID, end int64, tag Tag) uint64 {
-	hash := xxh3.HashSeed(nil, xxh3.HashSeed(nil, id)+uint64(end)<<32+uint64(tag.getIdentity()))
+func getExpiredKey(id store.SeriesID, end int64, identity uint32) uint64 {
+	hash := xxh3.HashSeed(nil, xxh3.HashSeed(nil, id)+uint64(end)<<32+uint64(identity))
 	return uint64(end/1000)<<32 | hash>>32
 }
 
@@ -33,11 +33,11 @@ func (s *ExpiredSet) AddRecords(table *Table, minTime, endTime int64) {
 	var added []uint64
 	for id := range table.records {
 		for _, record := range table.ListRecords(id, minTime) {
-			if record.Timestamp >= endTime+MaxShift {
+			if record.Timestamp >= endTime+MaxWideShift {
 				break
 			} else if end := record.GetEnd(); end >= minTime && end < endTime {
-				if added = append(added, getExpiredKey(id, end, record.Tag)); record.HasWideOrigin() {
-					added = append(added, getExpiredKey(id, end, Tag(record.Origin)), getExpiredKey(id, end, Tag(record.Origin+record.Sender)))
+				if added = append(added, getExpiredKey(id, end, record.Tag.getIdentity()+uint32(record.Check))); record.HasWideOrigin() {
+					added = append(added, getExpiredKey(id, end, record.Origin), getExpiredKey(id, end, record.Origin+record.Sender))
 				}
 			}
 		}
@@ -49,28 +49,27 @@ func (s *ExpiredSet) AddRecords(table *Table, minTime, endTime int64) {
 	}
 }
 
-// IsUnsaved reports whether the set shows that the delta of a series with end and the identity of tag is not saved.
+// IsUnsaved reports whether the set shows that the delta added, whose Timestamp is its end, is not saved in a series.
 // It shows nothing about the time before its oldest key, nor, once it is full, about the second of that key.
-func (s *ExpiredSet) IsUnsaved(id store.SeriesID, end int64, tag Tag) bool {
+func (s *ExpiredSet) IsUnsaved(id store.SeriesID, added Record) bool {
 	if len(s.keys) == 0 {
 		return false
 	}
-	key, firstSecond := getExpiredKey(id, end, tag), s.keys[0]>>32
+	firstSecond := s.keys[0] >> 32
 	if len(s.keys) == maxExpiredCount {
 		firstSecond++
 	}
-	return key>>32 >= firstSecond && !s.Contains(id, end, tag)
+	return getExpiredKey(id, added.Timestamp, 0)>>32 >= firstSecond && !s.Contains(id, added)
 }
 
-// Contains reports whether the set has the delta of a series with end and the identity of tag.
-func (s *ExpiredSet) Contains(id store.SeriesID, end int64, tag Tag) bool {
-	_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, end, tag))
-	return isFound
-}
-
-// HasCopy is FindCopy for the expired deltas with a wide origin, each of which has a key for that, and one for that and its sender.
-func (s *ExpiredSet) HasCopy(id store.SeriesID, added Record) bool {
-	return added.HasWideOrigin() && s.Contains(id, added.Timestamp, Tag(added.Origin)) && !s.Contains(id, added.Timestamp, Tag(added.Origin+added.Sender))
+// Contains is Find and FindCopy for the expired deltas. One with a wide origin has a key for that, and one for that and its sender.
+func (s *ExpiredSet) Contains(id store.SeriesID, added Record) bool {
+	hasKey := func(identity uint32) bool {
+		_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, added.Timestamp, identity))
+		return isFound
+	}
+	return hasKey(added.Tag.getIdentity()+uint32(added.Check)) || hasKey(added.Tag.getIdentity()) ||
+		added.HasFormerIdentity() && hasKey(added.Origin) || added.HasWideOrigin() && hasKey(added.Origin) && !hasKey(added.Origin+added.Sender)
 }
 
 // GetSizeBytes returns the memory of the set.

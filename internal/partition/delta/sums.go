@@ -15,32 +15,28 @@ func (t *Table) IsInSum(id store.SeriesID, timestamp int64) bool {
 	return len(records) > 1 && records[1].Timestamp == timestamp
 }
 
-// GetSumRange returns the first and the last timestamp at which the sum of the deltas of records can be stored.
-func GetSumRange(records []Record) (minTime, maxTime int64) {
-	minTime, maxTime = records[0].GetEnd(), records[0].GetEnd()+MaxShift
+// GetSumRange returns the first and the last timestamp at which the sum of the deltas of records is at most maxShift after each.
+func GetSumRange(records []Record, maxShift int64) (minTime, maxTime int64) {
+	minTime, maxTime = records[0].GetEnd(), records[0].GetEnd()+maxShift
 	for index := range records {
 		end := records[index].GetEnd()
-		minTime, maxTime = max(minTime, end), min(maxTime, end+MaxShift)
+		minTime, maxTime = max(minTime, end), min(maxTime, end+maxShift)
 	}
 	return minTime, maxTime
 }
 
 // FindFreeTimestamp returns the first one of the GetSumRange of records at which a series has no record.
 func (t *Table) FindFreeTimestamp(id store.SeriesID, records []Record) (timestamp int64, isFound bool) {
-	timestamp, maxTime := GetSumRange(records)
-	for ; timestamp <= maxTime; timestamp++ {
-		if _, isTaken := Search(t.records[id], timestamp); !isTaken {
-			return timestamp, true
-		}
-	}
-	return 0, false
+	minTime, maxTime := GetSumRange(records, t.getMaxShift())
+	_, timestamp, isFound = findGap(t.records[id], minTime, maxTime)
+	return timestamp, isFound
 }
 
 // AddSum moves the records of added to the free timestamp, and inserts them. oldestTime is the start of the lateness window.
 func (t *Table) AddSum(id store.SeriesID, added []Record, timestamp, oldestTime int64) {
 	for index := range added {
 		record := &added[index]
-		record.Timestamp, record.shift = timestamp, uint8(timestamp-record.GetEnd())
+		record.Timestamp, record.shift = timestamp, uint16(timestamp-record.GetEnd())
 	}
 	slices.SortFunc(added, func(left, right Record) int { return compareIdentity(left, right.Tag.getIdentity()) })
 	records := t.records[id]
@@ -61,7 +57,7 @@ func (t *Table) restoreSum(id store.SeriesID, sources []Record, oldestTime int64
 	for index := range sources {
 		source := &sources[index]
 		source.sourceShift = source.shift + 1
-		if known := Find(t.records[id], source.GetEnd(), source.Tag); known != nil {
+		if known := Find(t.records[id], source); known != nil {
 			known.sourceShift, hasKnownDelta = source.sourceShift, true
 		}
 	}

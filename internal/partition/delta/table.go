@@ -21,6 +21,10 @@ type Table struct {
 	// capacities, which differ between replicas, so they must not affect a decision.
 	records   map[store.SeriesID][]Record
 	sizeBytes int
+	// maxFormerTime is no earlier than the Timestamp of each record that IsFormer.
+	maxFormerTime int64
+	// HasWideShifts needs topology.ClusterVersion8.
+	HasWideShifts bool
 	// OnResize, optional, gets each change of the memory of a series, except those of ExpireSeries.
 	OnResize func(id store.SeriesID, change int)
 }
@@ -44,7 +48,7 @@ const (
 	Added Placement = iota
 	// Known means that the delta has a record already.
 	Known
-	// Full means that other deltas have all timestamps up to MaxShift.
+	// Full means that other deltas have all timestamps to which it can move.
 	Full
 )
 
@@ -53,22 +57,39 @@ const (
 // record, such as a restored one, may be this delta, so it is left to the store to compare their values.
 func (t *Table) Place(id store.SeriesID, added Record, oldestTime int64) (Record, Placement) {
 	records := t.records[id]
-	if known := Find(records, added.Timestamp, added.Tag); known != nil {
+	if known := Find(records, &added); known != nil {
 		return *known, Known
 	}
-	index, _ := Search(records, added.Timestamp)
-	for ; index < len(records) && records[index].Timestamp == added.Timestamp; index, _ = Search(records, added.Timestamp) {
-		if added.shift == MaxShift {
-			return added, Full
-		}
-		added.Timestamp, added.shift = added.Timestamp+1, added.shift+1
+	index, timestamp, isFree := findGap(records, added.Timestamp, added.Timestamp+t.getMaxShift())
+	if !isFree {
+		return added, Full
 	}
+	added.Timestamp, added.shift = timestamp, uint16(timestamp-added.Timestamp)
 	if len(records) == cap(records) {
 		expiredCount, _ := Search(records, oldestTime)
 		records, index = cloneWithSlack(records[expiredCount:]), index-expiredCount
 	}
 	t.setRecords(id, slices.Insert(records, index, added))
 	return added, Added
+}
+
+func (t *Table) getMaxShift() int64 {
+	if t.HasWideShifts {
+		return MaxWideShift
+	}
+	return MaxShift
+}
+
+// findGap returns the first timestamp from minTime to maxTime that the ascending records lack, and the index of a record there.
+func findGap(records []Record, minTime, maxTime int64) (index int, timestamp int64, isFound bool) {
+	index, _ = Search(records, minTime)
+	for timestamp = minTime; timestamp <= maxTime; timestamp++ {
+		if index == len(records) || records[index].Timestamp != timestamp {
+			return index, timestamp, true
+		}
+		index += countFirstSample(records[index:])
+	}
+	return 0, 0, false
 }
 
 func cloneWithSlack(records []Record) []Record {
@@ -153,7 +174,7 @@ func (t *Table) Encode(encoder *wire.Encoder) { t.encodeSeries(encoder, encodeRe
 // Decode reads what Encode wrote.
 func (t *Table) Decode(decoder *wire.Decoder) { t.decodeSeries(decoder, decodeRecord) }
 
-// EncodeRecords appends: count (gap:varint identity:4 duration:varint sender shifts)*.
+// EncodeRecords appends: count (gap:varint identity:4 duration:varint sender shifts [shift sourceShift check:4])*.
 func EncodeRecords(encoder *wire.Encoder, records []Record) {
 	encodeList(encoder, records, encodeRecord)
 }
@@ -163,9 +184,11 @@ func DecodeRecords(decoder *wire.Decoder) []Record { return decodeList(decoder, 
 
 // The lowest shiftBits of shifts are Record.shift. The next 8 are Record.sourceShift, which is 0 before topology.ClusterVersion4.
 // Those from originOffset on are Record.Origin, which is 0 before topology.ClusterVersion6.
+// In a record with NeedsVersion8, the bits below originOffset are extendedShifts, which earlier releases refuse, and three fields follow.
 const (
-	shiftBits    = 5
-	originOffset = shiftBits + 8
+	shiftBits      = 5
+	originOffset   = shiftBits + 8
+	extendedShifts = 1<<shiftBits - 1
 )
 
 func encodeRecord(encoder *wire.Encoder, record, previous Record) {
@@ -173,16 +196,27 @@ func encodeRecord(encoder *wire.Encoder, record, previous Record) {
 	encoder.Uint32(record.Tag.getIdentity())
 	encoder.Varint(record.Tag.GetDuration())
 	encoder.Uvarint(uint64(record.Sender))
-	encoder.Uvarint(uint64(record.Origin)<<originOffset | uint64(record.sourceShift)<<shiftBits | uint64(record.shift))
+	if !record.NeedsVersion8() {
+		encoder.Uvarint(uint64(record.Origin)<<originOffset | uint64(record.sourceShift)<<shiftBits | uint64(record.shift))
+		return
+	}
+	encoder.Uvarint(uint64(record.Origin)<<originOffset | extendedShifts)
+	encoder.Uvarint(uint64(record.shift))
+	encoder.Uvarint(uint64(record.sourceShift))
+	encoder.Uint32(uint32(record.Check))
 }
 
 func decodeRecord(decoder *wire.Decoder, previous Record) Record {
 	record := Record{Timestamp: previous.Timestamp + decoder.Varint(), Tag: Tag(decoder.Uint32()).WithDuration(decoder.Varint()), Sender: uint32(decoder.Uvarint())}
 	shifts := decoder.Uvarint()
-	record.shift, record.sourceShift, record.Origin = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits), uint32(shifts>>originOffset)
-	if record.shift > MaxShift {
-		decoder.Failf("a delta is shifted by %d ms, over the limit of %d", record.shift, MaxShift)
+	shift, sourceShift := shifts%(1<<shiftBits), shifts%(1<<originOffset)>>shiftBits
+	if shift == extendedShifts {
+		shift, sourceShift, record.Check = decoder.Uvarint(), decoder.Uvarint(), Check(decoder.Uint32())
 	}
+	if shift > MaxWideShift || sourceShift > MaxWideShift+1 {
+		decoder.Failf("a delta has the shifts %d and %d, over the limit of %d ms", shift, sourceShift, MaxWideShift)
+	}
+	record.shift, record.sourceShift, record.Origin = uint16(shift), uint16(sourceShift), uint32(shifts>>originOffset)
 	return record
 }
 
@@ -219,6 +253,8 @@ func (t *Table) encodeSeries(encoder *wire.Encoder, encode recordEncoder) {
 
 func (t *Table) decodeSeries(decoder *wire.Decoder, decode recordDecoder) {
 	for range decoder.Count() {
-		t.setRecords(store.DecodeID(decoder), decodeList(decoder, decode))
+		id, records := store.DecodeID(decoder), decodeList(decoder, decode)
+		t.setRecords(id, records)
+		t.observeFormerRecords(records)
 	}
 }

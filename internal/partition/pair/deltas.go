@@ -19,13 +19,17 @@ func (t *Tracker) acceptForwardedDelta(series *election, index int, sample *Samp
 	series.observeValue(index, sample.Timestamp)
 	records := t.Deltas.ListRecords(sample.Series, max(sample.Timestamp-max(sample.Delta.GetDuration()-1, 0), t.getOldestTime()))
 	switch {
-	case sample.Timestamp < t.getOldestTime() || delta.Find(records, sample.Timestamp, sample.Delta) != nil:
+	case sample.Timestamp < t.getOldestTime() || sample.isRecordedIn(records):
 	case sample.ReplicaDeltas == topology.UndeclaredDeltas && series.overlapsOtherSender(index, sample, records, hasValue):
 		return Ambiguous
 	default:
 		series.recordSavedValue(index, sample.Timestamp)
 	}
 	return Saved
+}
+
+func (s *Sample) isRecordedIn(records []delta.Record) bool {
+	return delta.Find(records, &delta.Record{Timestamp: s.Timestamp, Tag: s.Delta, Check: s.DeltaCheck}) != nil
 }
 
 // overlapsOtherSender reports whether a delta of the sender at index overlaps a saved one that may be another sender's.

@@ -39,7 +39,7 @@ func (t *Tracker) electIndependentDelta(series *election, index int, sample *Sam
 	}
 	series.observeValue(index, timestamp)
 	switch {
-	case delta.Find(t.Deltas.ListRecords(id, max(timestamp, t.getOldestTime())), timestamp, sample.Delta) != nil:
+	case sample.isRecordedIn(t.Deltas.ListRecords(id, max(timestamp, t.getOldestTime()))):
 		return Saved // The caller saves each identity once.
 	case isEmpty && index != 0:
 		return Deduplicated

@@ -41,6 +41,8 @@ type Sample struct {
 	Delta         delta.Tag
 	ReplicaDeltas topology.ReplicaDeltas
 	IsMarker      bool
+	// DeltaCheck is read only by Elect, so a checkpoint of held deltas omits it.
+	DeltaCheck delta.Check
 }
 
 // Verdict is the decision on a Sample.
