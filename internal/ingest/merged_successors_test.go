@@ -55,20 +55,87 @@ func TestFailedScrapeIsSavedAfterACollisionHasEnded(t *testing.T) {
 	}
 }
 
-// This is an expected failure: the correct result has only the samples of east.
-func TestTargetThatBeginsWithAFailureTakesAnotherOver(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
-	for index, region := range []string{"east", "", "west", "east"} {
-		cluster.nodes[0].sendScrape(int64(index)*1000, region, 1)
-	}
-	require.Equal(t, []float64{1, 0, 1}, cluster.listValues("up"))
+// sendRepeatedFailure is sendScrape for a failed scrape that follows no success, and so has no stale markers.
+func (n *testNode) sendRepeatedFailure(offset int64) string {
+	body := formatRequest(formatScrape(offset, nil, "up=0"))
+	return listRemovals("otel_resource_hash")["removal"].sendRequest(n, n.service.ServeOTLP, body, "Content-Type", "application/json").Body.String()
 }
 
-// This is an expected failure: the second scrape is of the same target, and the correct reply has no refusal.
-func TestTargetWhoseInfoChangesBetweenTwoScrapesIsRefused(t *testing.T) {
-	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
-	require.Equal(t, "{}", node.sendScrape(0, "east", 3))
-	require.Contains(t, node.sendScrape(15_000, "west", 1), "otlp-collision")
+// The scrapes of east arrive lag milliseconds after those of west.
+func TestTargetThatBeginsWithAFailureEndsNoOther(t *testing.T) {
+	for _, interval := range []int64{10_000, 15_000, 60_000} {
+		for _, firstRound := range []int64{0, 3} {
+			for _, lag := range []int64{0, min(firstRound, 1)} {
+				cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+				node := cluster.nodes[0]
+				for round := range int64(8) {
+					require.Equal(t, "{}", node.sendScrape(round*interval, "east", 1))
+					if offset := (round+lag)*interval + 4000; round >= firstRound {
+						require.Contains(t, node.sendRepeatedFailure(offset), "otlp-collision")
+						if round > 5 {
+							require.Contains(t, node.sendScrape(offset+1000, "west", 1000), "otlp-collision")
+						}
+					}
+				}
+				require.Equal(t, slices.Repeat([]float64{1}, 8), cluster.listValues("up"))
+			}
+		}
+	}
+}
+
+func TestFailuresOfAnOwnerAreSavedDuringACollision(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	node, expected := cluster.nodes[0], []float64{1, 1, 1, 0, 0, 0, 1, 0, 1}
+	for round, up := range expected {
+		if offset := int64(round) * 20_000; up == 1 {
+			require.Equal(t, "{}", node.sendScrape(offset, "east", 1))
+		} else {
+			require.Equal(t, "{}", node.sendRepeatedFailure(offset))
+		}
+		require.Contains(t, node.sendScrape(int64(round)*20_000+7000, "west", 1000), "otlp-collision")
+	}
+	require.Equal(t, expected, cluster.listValues("up"))
+}
+
+func TestTargetWhoseInfoChangesKeepsItsSeries(t *testing.T) {
+	// An empty region is a failed scrape.
+	regions := []string{"east", "east", "east", "west", "west", "east", "east", "", "north", "north", "north"}
+	for _, order := range [][]int64{{0, 3}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, {0, 1, 2, 9, 8, 6, 10, 7, 5}} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		for _, round := range order {
+			require.Equal(t, "{}", cluster.nodes[0].sendScrape(round*15_000+round%3*20, regions[round], 1), "%d of %v", round, order)
+		}
+		require.Len(t, cluster.listValues("up"), len(order))
+	}
+}
+
+// The Collector of the second has restarted too.
+func TestTargetWithAnotherScheduleTakesOverOnlyFromAnOverdueOne(t *testing.T) {
+	for _, hasCollided := range []bool{false, true} {
+		node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+		for round := range int64(8) {
+			if round < 4 {
+				require.Equal(t, "{}", node.sendScrape(round*10_000, "east", 1))
+			}
+			if round >= 3 || hasCollided {
+				require.Equal(t, round >= 6 && !hasCollided, node.sendScrape(round*10_000+3000, "west", 1) == "{}", round)
+			}
+		}
+	}
+}
+
+func TestNewStreamOfAnExportDoesNotTakeOverFromALaterPoint(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("customer")["removal"]
+	for round := range int64(5) {
+		var points []otlptest.Point
+		for customer := min(round/3, 1); customer >= 0; customer-- {
+			point := otlptest.Stream{Name: "orders", Kind: otlptest.CumulativeSum, Attributes: otlptest.Attributes{"customer": fmt.Sprint(customer)}}.NewPoint(testNow+round*15_000, float64(customer))
+			point.Start = (testNow - 60_000) * 1e6
+			points = append(points, point)
+		}
+		require.Equal(t, len(points) == 1, change.sendPoints(cluster.nodes[0], points...) == "")
+	}
+	require.Equal(t, make([]float64, 5), cluster.listValues("orders"))
 }
 
 // relayThroughTwoPods sends two points of one counter that differ in k8s.pod.name, and returns the message of the second reply.
@@ -87,23 +154,48 @@ func relayThroughTwoPods(t *testing.T, instance string, extraLabels ...string) (
 	return message
 }
 
-func TestGatewayWithANewPodNameContinuesTheStreamsOfAnInstance(t *testing.T) {
+func TestGatewayWithANewPodNameContinuesItsStreams(t *testing.T) {
 	require.Empty(t, relayThroughTwoPods(t, "shop-1"))
-	require.Contains(t, relayThroughTwoPods(t, "shop-1", "instance="), "otlp-collision")
+	require.Empty(t, relayThroughTwoPods(t, "shop-1", "instance="))
+	require.Empty(t, relayThroughTwoPods(t, ""))
 }
 
-// This is an expected failure: the correct reply has no refusal.
-func TestGatewayWithANewPodNameCollidesWithoutAnInstance(t *testing.T) {
-	require.Contains(t, relayThroughTwoPods(t, ""), "otlp-collision")
+// relayPoint sends a counter through rules that set a replica label, and returns the message of the reply.
+func (n *testNode) relayPoint(pod string, startOffset, offset int64, value float64) string {
+	stream := newPodStream("orders", otlptest.CumulativeSum, pod)
+	stream.Resource["host.name"], stream.Resource["service.instance.id"] = "node", "localhost:9464"
+	point := stream.NewPoint(testNow+offset, value)
+	point.Start = (testNow + startOffset) * 1e6
+	return labelChange{rules: listReplicaRules("host_name")}.sendPoints(n, point)
 }
 
-// This is an expected failure: the correct result has the counter of only one pod.
-func TestReplicaRuleMergesPodsWithOneInstance(t *testing.T) {
-	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), labelChange{rules: listReplicaRules("host_name")}
-	for index := range int64(4) {
-		stream := newPodStream("orders", otlptest.CumulativeSum, fmt.Sprint(index%2))
-		stream.Resource["host.name"], stream.Resource["service.instance.id"] = "node", "localhost:9464"
-		require.Empty(t, change.sendPoints(cluster.nodes[0], stream.NewPoint(testNow+index*15_000, float64(index%2))))
+func TestRelayedStreamContinuesThroughAnUpgradeAndRestarts(t *testing.T) {
+	for _, startOffset := range []int64{-60_000, -100 * 3_600_000, -testNow} {
+		cluster, pod := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), "first"
+		cluster.layout.ClusterVersion = topology.ClusterVersion7
+		for round := range int64(12) {
+			switch round {
+			case 3:
+				cluster.layout.ClusterVersion = topology.ClusterVersion8
+			case 6: // The producer restarts.
+				startOffset = round*10_000 - 3000
+			case 9:
+				pod = "second"
+			}
+			require.Empty(t, cluster.nodes[0].relayPoint(pod, startOffset, round*10_000, 1), round)
+		}
 	}
-	require.Equal(t, []float64{0, 1, 0, 1}, cluster.listValues("orders"))
+}
+
+func TestReplicaRuleMergesNoPodsWithOneInstance(t *testing.T) {
+	for _, phase := range []int64{0, 700, 5000} {
+		for _, startGap := range []int64{0, 1000} {
+			cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+			for round := range int64(5) {
+				require.Empty(t, cluster.nodes[0].relayPoint("x", -60_000, round*10_000, 0))
+				require.Contains(t, cluster.nodes[0].relayPoint("y", -60_000+startGap, round*10_000+phase, 1), "otlp-collision")
+			}
+			require.Equal(t, make([]float64, 5), cluster.listValues("orders"))
+		}
+	}
 }

@@ -197,7 +197,7 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	r.prefetchSeries(scratch)
 	r.store.FindProducers(write.references, scratch.producers)
 	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
-	r.senderStreams.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
+	r.refuseStreamCollisions(scratch)
 	r.appendSamples(scratch)
 	r.keepWrittenSamples(write, scratch.outcomes)
 	hasStaleMarkers := write.mayHaveStaleMarkers()

@@ -13,7 +13,7 @@ import (
 
 // The labels that a write removes from OTLP points can tell apart concurrent streams, as the name of a pod does, the replicas
 // of a pair, as the host of a collector does, or the runs of one process. So they distinguish only the samples of one sender,
-// and a stream that starts after the last sample of another takes over its series.
+// and a stream that starts after the last sample of another takes over its series. For other takeovers, see stream_schedule.go.
 
 // MergeTag describes an OTLP sample of which a label was removed or overwritten, and is 0 for any other. For a delta, it completes the DeltaTag.
 type MergeTag uint64
@@ -29,7 +29,7 @@ func NewDeltaMergeTag(origin uint32, check delta.Check) MergeTag {
 }
 
 // EndingTag is that of a sample that belongs to no stream, and lets any other take its series over.
-// It is refused while two streams collide in that series. It needs Samples.MergesStreams.
+// It is refused if it is that of a stream that collides. It needs Samples.MergesStreams.
 const EndingTag MergeTag = math.MaxUint64
 
 func (t MergeTag) getHash() uint32 { return uint32(t) }
@@ -38,12 +38,17 @@ func (t MergeTag) getAge() int64   { return int64(t >> 32) }
 // senderStreams holds the ownerships within each sender, which is 0 outside a pair. Their fingerprints are the hashes of MergeTags.
 type senderStreams map[SenderID]*instrumentTable
 
-// refuseCollisions follows instrumentTable.refuseCollisions.
-func (s *senderStreams) refuseCollisions(write *writeCommand, outcomes []store.Outcome, oldestTime int64) {
+// refuseStreamCollisions follows instrumentTable.refuseCollisions.
+func (r *Replica) refuseStreamCollisions(scratch *applyScratch) {
+	write, outcomes := &scratch.command, scratch.outcomes
+	check, oldestTime := streamCheck{write: write, producers: scratch.producers}, r.GetOldestAcceptedTime()
+	if r.hasVersion8 && write.mergesStreams {
+		check.samples = r.store
+	}
 	for index, tag := range write.mergeTags {
 		id, timestamp := write.references[index], write.timestamps[index]
 		isChecked := tag != 0 && write.getDeltaTag(index) == 0 && outcomes[index] == store.Saved && id != store.NoSeries && timestamp >= oldestTime
-		if isChecked && !s.getOrCreateTable(write.getSender(index)).admitMergedSample(id, tag, timestamp, write.mergesStreams) {
+		if isChecked && !r.senderStreams.getOrCreateTable(write.getSender(index)).admitMergedSample(&check, index) {
 			outcomes[index] = collided
 		}
 	}
@@ -59,13 +64,17 @@ const (
 	hasEnded = 1 << 33
 	// hasCollision is set if the ownership has refused a sample since maxTime reached its current
 	// multiple of topology.LookbackDelta, and hadCollision if it did so during the previous multiple.
+	// From topology.ClusterVersion8 on, the first sample of the owner after a refusal sets hadCollision too, which thus shows a concurrent stream.
 	hasCollision  = 1 << 34
 	hadCollision  = 1 << 35
 	firstAgeShift = 36
 )
 
 // extendTo takes the timestamp of a sample of o after its maxTime.
-func (o *ownership) extendTo(timestamp int64) {
+func (o *ownership) extendTo(timestamp int64, confirmsCollision bool) {
+	if confirmsCollision {
+		o.fingerprint |= o.fingerprint & hasCollision << 1
+	}
 	if timestamp/topology.LookbackDelta != o.maxTime/topology.LookbackDelta {
 		o.fingerprint = o.fingerprint&^(hasCollision|hadCollision) | o.fingerprint&hasCollision<<1
 	}
@@ -77,6 +86,11 @@ func (o ownership) refusesEnding(timestamp int64) bool {
 	return o.fingerprint&(hasCollision|hadCollision) != 0 && timestamp < o.maxTime+topology.LookbackDelta
 }
 
+// hasConcurrentStream reports whether another stream would take the series over if o ended at timestamp.
+func (o ownership) hasConcurrentStream(timestamp int64) bool {
+	return o.refusesEnding(timestamp) && o.fingerprint&hadCollision != 0
+}
+
 // setFirstSample takes the MergeTag of a sample that precedes all others of o.
 func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart bool) {
 	o.minTime, o.fingerprint = timestamp, o.fingerprint&(1<<firstAgeShift-1)
@@ -85,14 +99,28 @@ func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart b
 	}
 }
 
+// getStart returns that of the stream of the first sample.
+func (o ownership) getStart() (startTime int64, isKnown bool) {
+	age := int64(o.fingerprint>>firstAgeShift) - 1
+	return o.minTime - age, age >= 0
+}
+
 // startsAfter is false if the start of the stream is not known.
 func (o ownership) startsAfter(timestamp int64) bool {
-	age := int64(o.fingerprint>>firstAgeShift) - 1
-	return age >= 0 && o.minTime-age > timestamp
+	startTime, isKnown := o.getStart()
+	return isKnown && startTime > timestamp
+}
+
+// mayHaveStart reports whether the stream of o can have the age of a MergeTag at timestamp. It can have restarted since its first sample.
+func (o ownership) mayHaveStart(timestamp, age int64) bool {
+	startTime, isKnown := o.getStart()
+	return !isKnown || timestamp-age > o.minTime || min(timestamp-startTime, math.MaxUint32) == age
 }
 
 // admitMergedSample is admitSample for senderStreams, whose ownerships are disjoint but can be under a lookback apart.
-func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, timestamp int64, recordsStart bool) bool {
+func (t *instrumentTable) admitMergedSample(check *streamCheck, index int) bool {
+	write := check.write
+	id, tag, timestamp, recordsStart := write.references[index], write.mergeTags[index], write.timestamps[index], write.mergesStreams
 	spans, added := t.getOwnerships(id), ownership{uint64(tag.getHash()), timestamp, timestamp}
 	isOwn := func(span ownership) bool { return uint32(span.fingerprint) == tag.getHash() }
 	mayMoveItsStart := func(span ownership) bool { return isOwn(span) && span.fingerprint&hasFixedStart == 0 }
@@ -104,10 +132,10 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 	}
 	switch hasPrevious, hasNext := next > 0, next < len(spans); {
 	case recordsStart && tag == EndingTag:
-		if hasPrevious && spans[next-1].refusesEnding(timestamp) {
+		if hasPrevious && check.isForeignEnding(index, &spans[next-1]) {
 			recordCollision()
 			return false
-		} else if hasPrevious && timestamp > spans[next-1].maxTime {
+		} else if hasPrevious && timestamp > spans[next-1].maxTime && !spans[next-1].hasConcurrentStream(timestamp) {
 			spans[next-1].fingerprint |= hasEnded
 		}
 	case hasPrevious && isOwn(spans[next-1]):
@@ -116,7 +144,7 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 			own.fingerprint |= hasFixedStart
 		}
 		if timestamp > own.maxTime {
-			own.extendTo(timestamp)
+			own.extendTo(timestamp, check.samples != nil)
 		}
 	case hasPrevious && timestamp <= spans[next-1].maxTime:
 		recordCollision()
@@ -126,7 +154,8 @@ func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, tim
 	case hasNext && spans[next].collidesWith(added) && !spans[next].startsAfter(timestamp):
 		return false
 	case hasPrevious && spans[next-1].fingerprint&hasEnded == 0 && timestamp < spans[next-1].maxTime+topology.LookbackDelta &&
-		(startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)):
+		(startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)) &&
+		!check.continuesStream(index, &spans[next-1], slices.ContainsFunc(spans, isOwn)):
 		recordCollision()
 		return false // Streams whose start moves with each point must not alternate.
 	default:

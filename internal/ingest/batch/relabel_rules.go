@@ -62,8 +62,8 @@ func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, resu
 		return 0 // Stored identities omit the labels that are discarded beside a new replica label. They cover the whole source.
 	case resourceHash != "" && resourceHash != result.Get(ResourceHashLabel):
 		hash -= hashDiscardedLabel(ResourceHashLabel, resourceHash) // The resource describes the replica, and can change when that restarts.
-		// instance identifies the producer, so the name of a pod can be that of the replica too.
-		if pod := source.Get(podLabel); pod != "" && pod != result.Get(podLabel) && result.Has(model.InstanceLabel) {
+		// Before cluster version 8, a partition cannot tell a renamed gateway from a second pod.
+		if pod := source.Get(podLabel); b.cluster.ClusterVersion < topology.ClusterVersion8 && pod != "" && pod != result.Get(podLabel) && result.Has(model.InstanceLabel) {
 			hash -= hashDiscardedLabel(podLabel, pod)
 		}
 	}
