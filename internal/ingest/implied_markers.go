@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -25,6 +26,8 @@ type seriesEnding struct {
 	sender partition.SenderID
 	// labelCount, unless it is 0, skips the series with another number of labels.
 	labelCount int
+	// needsSuccessor skips the series that no other one of the selection replaces.
+	needsSuccessor bool
 }
 
 // maxConcurrentEndings bounds the partitions in which one request ends series at once.
@@ -48,16 +51,23 @@ func (r *request) saveImpliedMarkers(ctx context.Context, points []otlp.PointRow
 	group.SetLimit(maxConcurrentEndings)
 	for id := range topology.PartitionID(len(r.cluster.Partitions)) {
 		if len(scrapes[id])+len(endings[id]) > 0 {
-			group.Go(func() error {
-				targetEndings, err := r.service.listTargetEndings(ctx, id, scrapes[id])
-				if err != nil {
-					return err
-				}
-				return r.service.endSeries(ctx, id, append(endings[id], targetEndings...))
-			})
+			group.Go(func() error { return r.service.endPartitionSeries(ctx, id, endings[id], scrapes[id]) })
 		}
 	}
 	return group.Wait()
+}
+
+func (s *Service) endPartitionSeries(ctx context.Context, id topology.PartitionID, pending []seriesEnding, scrapes []*scrape) error {
+	err := s.endTargets(ctx, id, scrapes, func(added ...seriesEnding) (err error) {
+		if pending = append(pending, added...); len(pending) >= maxRecentSelections {
+			pending, err = nil, s.endSeries(ctx, id, pending)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.endSeries(ctx, id, pending)
 }
 
 func (r *request) isRowSaved(index int) bool {
@@ -74,7 +84,7 @@ func (r *request) addBoundEndings(endings map[topology.PartitionID][]seriesEndin
 		name += "_bucket"
 	}
 	matchers := append(listEqualMatchers(labels.NewBuilder(set).Set(model.MetricNameLabel, name).Labels()), labels.MustNewMatcher(labels.MatchNotEqual, boundLabel, ""))
-	ending := seriesEnding{recentSelection{matchers: matchers, timestamp: count.Timestamp}, count.Sender, len(matchers)}
+	ending := seriesEnding{recentSelection: recentSelection{matchers: matchers, timestamp: count.Timestamp}, sender: count.Sender, labelCount: len(matchers)}
 	for id := range topology.PartitionID(len(r.cluster.Partitions)) {
 		// Without the partition label, each quantile has a partition of its own.
 		if id == count.Partition || boundLabel == model.QuantileLabel && !set.Has(r.cluster.PartitionLabel) {
@@ -96,6 +106,9 @@ func (s *Service) endSeries(ctx context.Context, id topology.PartitionID, ending
 		selections[index] = endings[index].recentSelection
 	}
 	return s.readRecentSeries(ctx, id, selections, func(page []recentSeries) error {
+		if len(page) == 0 {
+			return nil
+		}
 		markers, err := s.startRequest()
 		if err != nil {
 			return err
@@ -106,7 +119,10 @@ func (s *Service) endSeries(ctx context.Context, id topology.PartitionID, ending
 		output.SetTenant(getTenant(ctx))
 		for index := range page {
 			found, ending := &page[index], &endings[page[index].selectionIndex]
-			if found.canEndAt(ending.timestamp) && (ending.labelCount == 0 || found.labels.Len() == ending.labelCount) {
+			isSuccessor := func(other recentSeries) bool {
+				return other.selectionIndex == found.selectionIndex && other.replacesAt(found, ending.timestamp)
+			}
+			if found.canEndAt(ending.timestamp) && (ending.labelCount == 0 || found.labels.Len() == ending.labelCount) && (!ending.needsSuccessor || slices.ContainsFunc(page, isSuccessor)) {
 				series := output.BindLabels(found.labels)
 				series.Sender, output.HasSenders = ending.sender, output.HasSenders || ending.sender != 0
 				output.AddFloat(&series, ending.timestamp, math.Float64frombits(value.StaleNaN))

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -160,4 +161,56 @@ func TestRecoveryEndsAFailureThatHadNoStaleMarkers(t *testing.T) {
 		labelChange{}.saveExports(cluster.nodes[0], formatScrape(int64(index)*15_000, []string{"pid", "1"}[:2*(state-'0')], "up="+string(state)))
 	}
 	require.Equal(t, []string{"target_info=1", "up=1"}, listLiveSeries(cluster.listSamples(), 60_000))
+}
+
+func TestScrapedTargetWithoutItsHashHasOneSetOfSeriesAtATime(t *testing.T) {
+	healthy, failing := []string{"target_info=1", "up=1", "workers=3"}, []string{"target_info=1", "up=0"}
+	for _, promoted := range [][]string{nil, {"host.name", "h"}} {
+		first, second := append([]string{"version", "1"}, promoted...), append([]string{"version", "2"}, promoted...)
+		scrapes := []struct{ attributes, gauges, expected []string }{
+			{first, healthy[1:], healthy}, {first, healthy[1:], healthy}, {nil, []string{"up=0", "workers"}, failing}, {nil, []string{"up=0"}, failing},
+			{first, healthy[1:], healthy}, {first, healthy[1:], healthy}, {second, healthy[1:], healthy}, {second, healthy[1:], healthy},
+		}
+		for name, change := range listRemovals("otel_resource_hash") {
+			cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2})
+			for index, scrape := range slices.Concat(scrapes, scrapes) {
+				change.saveExports(cluster.nodes[0], formatScrape(int64(index%len(scrapes))*15_000, scrape.attributes, scrape.gauges...))
+			}
+			samples := cluster.listSamples()
+			for index, scrape := range scrapes {
+				require.Equal(t, scrape.expected, listLiveSeries(samples, int64(index)*15_000), "%s, %v, scrape %d", name, promoted, index)
+			}
+		}
+	}
+}
+
+func TestTargetsWithoutTheirHashEndNoOtherHost(t *testing.T) {
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
+	for round := range int64(3) {
+		change.saveExports(cluster.nodes[0], formatScrape(round*15_000, []string{"host.name", "a"}, "up=1"))
+		change.saveExports(cluster.nodes[0], formatScrape(round*15_000+1000, nil, "up=0"))
+		change.saveExports(cluster.nodes[0], formatScrape(round*15_000+2000, []string{"host.name", "b"}, "up=1"))
+	}
+	require.Equal(t, []string{"target_info=1", "target_info=1", "target_info=1", "up=0", "up=1", "up=1"}, listLiveSeries(cluster.listSamples(), 33_000))
+}
+
+func TestAgentsWithOneInstanceAreNotComparedInPairs(t *testing.T) {
+	const agentCount = 400
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for round := range int64(3) {
+		var exports []string
+		for agent := range int64(agentCount) {
+			attributes, gauges := []string{"host.id", fmt.Sprint(agent), "pid", "1"}, []string{"up=1", "workers=3"}
+			if round == 2 && agent == 7 {
+				attributes, gauges = attributes[:2], []string{"up=0", "workers"}
+			}
+			exports = append(exports, formatScrape(round*15_000+agent, attributes, gauges...))
+		}
+		labelChange{}.saveExports(cluster.nodes[0], exports...)
+	}
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(100<<20))
+	require.Len(t, listLiveSeries(cluster.listSamples(), 40_000), 3*agentCount-1)
 }

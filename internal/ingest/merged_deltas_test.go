@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/common/model"
@@ -169,4 +170,21 @@ func TestRestartedGatewayWithAReplicaRuleContinuesItsStreams(t *testing.T) {
 		point.Start = (testNow - 3_600_000) * 1e6
 		require.Empty(t, change.sendPoints(cluster.nodes[0], point))
 	}
+}
+
+func TestSumsOfMergedHistogramsHaveBoundedBuckets(t *testing.T) {
+	const userCount, bucketCount = 40, 500
+	var points []string
+	for user := range userCount {
+		points = append(points, fmt.Sprintf(`{%s, "timeUnixNano": "%d", "count": "%d", "sum": 1, "scale": 8, "positive": {"offset": %d, "bucketCounts": [1%s]}}`,
+			formatAttributes("user", fmt.Sprint(user)), testNow*1e6, bucketCount, -user*bucketCount, strings.Repeat(",1", bucketCount-1)))
+	}
+	export := fmt.Sprintf(`{"scopeMetrics": [{"metrics": [{"name": "latency", "exponentialHistogram": {"aggregationTemporality": 1, "dataPoints": [%s]}}]}]}`, strings.Join(points, ","))
+	cluster, total := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), 0.0
+	listRemovals("user")["removal"].saveExports(cluster.nodes[0], export, export)
+	for _, sample := range cluster.listSamplesOf("latency") {
+		require.LessOrEqual(t, len(sample.Histogram.PositiveBuckets), 4096)
+		total += sample.Histogram.Count
+	}
+	require.EqualValues(t, userCount*bucketCount, total)
 }

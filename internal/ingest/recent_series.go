@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -23,6 +25,9 @@ const recentSeriesMethod = "ingest.recent-series"
 
 // A request has up to maxRecentSelections, and its response the first maxRecentSeries of their series.
 const maxRecentSelections, maxRecentSeries = 256, 1024
+
+// maxRecentSamples of a series, on each side of the timestamp of its selection, are in a response.
+const maxRecentSamples = 128
 
 // recentSelection selects the series with samples within a lookback of timestamp, or none if they are under minSeriesCount.
 type recentSelection struct {
@@ -55,17 +60,45 @@ type recentSeries struct {
 
 // getStateAt returns what a query at timestamp finds.
 func (s *recentSeries) getStateAt(timestamp int64) sampleState {
-	for _, sample := range slices.Backward(s.samples) {
-		if sample.timestamp <= timestamp && sample.timestamp > timestamp-topology.LookbackDelta {
-			return sample.state
-		}
+	if count, _ := s.searchSamples(timestamp + 1); count > 0 && s.samples[count-1].timestamp > timestamp-topology.LookbackDelta {
+		return s.samples[count-1].state
 	}
 	return stateEnded
 }
 
 // canEndAt reports whether a stale marker at timestamp would end the series.
 func (s *recentSeries) canEndAt(timestamp int64) bool {
-	return s.getStateAt(timestamp) != stateEnded && !slices.ContainsFunc(s.samples, func(sample recentSample) bool { return sample.timestamp == timestamp })
+	_, hasSample := s.searchSamples(timestamp)
+	return !hasSample && s.getStateAt(timestamp) != stateEnded
+}
+
+// searchSamples returns the index of the first one from timestamp on.
+func (s *recentSeries) searchSamples(timestamp int64) (index int, isEqual bool) {
+	return slices.BinarySearchFunc(s.samples, timestamp, func(sample recentSample, target int64) int { return cmp.Compare(sample.timestamp, target) })
+}
+
+// findSuccessAfter returns the index of the first sample with stateNonzero after timestamp, or -1.
+func (s *recentSeries) findSuccessAfter(timestamp int64) int {
+	for index, _ := s.searchSamples(timestamp + 1); index < len(s.samples); index++ {
+		if s.samples[index].state == stateNonzero {
+			return index
+		}
+	}
+	return -1
+}
+
+// replacesAt reports whether s has a value at timestamp, and either starts there or has had one since the last of other.
+func (s *recentSeries) replacesAt(other *recentSeries, timestamp int64) bool {
+	index, hasSample := s.searchSamples(timestamp)
+	if !hasSample || s.samples[index].state == stateEnded {
+		return false
+	}
+	otherIndex, _ := other.searchSamples(timestamp)
+	return s.getStateAt(timestamp-1) == stateEnded || otherIndex > 0 && other.samples[otherIndex-1].timestamp < s.samples[index-1].timestamp
+}
+
+func (s *recentSeries) estimateBytes() int {
+	return int(unsafe.Sizeof(*s)) + int(s.labels.ByteSize()) + len(s.samples)*int(unsafe.Sizeof(recentSample{}))
 }
 
 // readRecentSeries passes visit the pages of the selected series of one partition. They have every acknowledged sample, whatever the epoch.
@@ -161,7 +194,7 @@ func listRecentSeries(reader *store.Reader, selections []recentSelection, firstI
 			page = append(page, recentSeries{selectionIndex: selectionIndex, id: id, labels: reader.Labels(id)})
 		}
 		if err := reader.Scan(ids, minTime, maxTime, func(index int, samples *store.Samples) {
-			page[start+index].samples = describeSamples(samples)
+			page[start+index].samples = describeSamples(samples, selection.timestamp)
 		}); err != nil {
 			return nil, err
 		}
@@ -169,14 +202,16 @@ func listRecentSeries(reader *store.Reader, selections []recentSelection, firstI
 	return page, reader.Err()
 }
 
-func describeSamples(samples *store.Samples) []recentSample {
-	described := make([]recentSample, len(samples.Timestamps))
-	for index, timestamp := range samples.Timestamps {
-		number := samples.Values[index]
-		if samples.Histograms != nil && samples.Histograms[index] != nil {
-			number = samples.Histograms[index].Sum
+func describeSamples(samples *store.Samples, middleTime int64) []recentSample {
+	middle, _ := slices.BinarySearch(samples.Timestamps, middleTime)
+	first := max(middle-maxRecentSamples, 0)
+	described := make([]recentSample, min(middle+maxRecentSamples, len(samples.Timestamps))-first)
+	for index := range described {
+		number := samples.Values[first+index]
+		if samples.Histograms != nil && samples.Histograms[first+index] != nil {
+			number = samples.Histograms[first+index].Sum
 		}
-		if described[index].timestamp = timestamp; number == 0 {
+		if described[index].timestamp = samples.Timestamps[first+index]; number == 0 {
 			described[index].state = stateZero
 		} else if !value.IsStaleNaN(number) {
 			described[index].state = stateNonzero

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
+	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -23,14 +24,18 @@ import (
 //
 //   - The stale markers of a failure end the live resource that has all attributes of theirs and more, if there is only one.
 //   - The first success after that ends the failing resources that have only some of its attributes.
+//
+// If a write removes or overwrites the hash, the two sets differ only in otlp.PromotedLabels, if at all, and in their target_info.
 
 // scrape is the part of a request with one resource and timestamp, if that has the metric up or a stale marker.
 type scrape struct {
-	// labels are those of one of its rows. attributes are those of its resource as labels, without those that extra_label sets.
+	// labels are those of its up, or else of a stale marker. attributes are those of its resource as
+	// labels, without those that extra_label sets. With isHashRemoved, they are the promoted ones of labels.
 	labels, attributes         labels.Labels
 	timestamp                  int64
 	sender                     partition.SenderID
 	isUp, hasFailed, hasMarker bool
+	isHashRemoved              bool
 }
 
 // scrapedResource is the up series of one resource, with the labels of its target_info.
@@ -66,6 +71,8 @@ func (r *request) recordFailedScrape(point *otlp.PointRows) {
 
 func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]string) map[topology.PartitionID][]*scrape {
 	known, scrapes := map[scrapeKey]*scrape{}, map[topology.PartitionID][]*scrape{}
+	// The scrapes of one resource share their labels.
+	attributes, seriesLabels := map[*otlp.Resource]labels.Labels{}, map[serieskey.Hash]labels.Labels{}
 	for index := range points {
 		point := &points[index]
 		if point.Target == nil || !r.isRowSaved(point.Start) {
@@ -73,13 +80,25 @@ func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]st
 		}
 		row := &r.batch.Rows[point.Start]
 		key := scrapeKey{point.Target, row.Timestamp}
-		found := known[key]
-		if found == nil {
-			found = &scrape{labels: r.batch.GetLabels(row), attributes: point.Target.ListLabels(extraLabels, r.batch.GetReplicaLabels()), timestamp: row.Timestamp, sender: row.Sender}
-			// A write that removes the hash has only one set of series.
-			if known[key] = found; found.labels.Has(r.cluster.PartitionLabel) && found.getHash() == point.Target.GetHash() {
-				scrapes[row.Partition] = append(scrapes[row.Partition], found)
+		found, isKnown := known[key]
+		if !isKnown {
+			found = &scrape{timestamp: row.Timestamp, sender: row.Sender}
+			known[key] = found
+		}
+		if !isKnown || found.hasOnlyMarkers() && !r.isStaleMarker(row) {
+			if seriesLabels[row.Hash].IsEmpty() {
+				seriesLabels[row.Hash] = r.batch.GetLabels(row)
 			}
+			found.labels = seriesLabels[row.Hash]
+			if found.isHashRemoved = point.Target.IsScraped() && found.getHash() != point.Target.GetHash(); found.isHashRemoved {
+				found.attributes = found.labels.MatchLabels(true, otlp.PromotedLabels...)
+			} else if found.attributes = attributes[point.Target]; found.attributes.IsEmpty() {
+				found.attributes = point.Target.ListLabels(extraLabels, r.batch.GetReplicaLabels())
+				attributes[point.Target] = found.attributes
+			}
+		}
+		if !isKnown && found.labels.Has(r.cluster.PartitionLabel) && (found.isHashRemoved || found.getHash() == point.Target.GetHash()) {
+			scrapes[row.Partition] = append(scrapes[row.Partition], found)
 		}
 		if r.isStaleMarker(row) {
 			found.hasMarker = true
@@ -92,71 +111,75 @@ func (r *request) listScrapes(points []otlp.PointRows, extraLabels map[string]st
 
 func (s *scrape) getHash() string { return s.labels.Get(otlp.ResourceHashLabel) }
 
-func (s *scrape) selectMetric(name string, minSeriesCount int) recentSelection {
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}
-	for _, label := range []string{model.JobLabel, model.InstanceLabel} {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label, s.labels.Get(label)))
-	}
-	return recentSelection{matchers, s.timestamp, minSeriesCount}
+func (s *scrape) hasOnlyMarkers() bool { return !s.isUp && !s.hasFailed }
+
+// hasResourceOf takes the labels of an up with the job and the instance of s.
+func (s *scrape) hasResourceOf(set labels.Labels) bool {
+	return set.Get(otlp.ResourceHashLabel) == s.getHash() &&
+		(!s.isHashRemoved || !slices.ContainsFunc(otlp.PromotedLabels, func(name string) bool { return set.Get(name) != s.labels.Get(name) }))
 }
 
-// readMetric returns the series of name with the job and the instance of each of scrapes. It
-// omits a sole one if the scrape has saved its own up.
-func (s *Service) readMetric(ctx context.Context, id topology.PartitionID, scrapes []*scrape, name string) ([][]recentSeries, error) {
-	selections, found := make([]recentSelection, len(scrapes)), make([][]recentSeries, len(scrapes))
-	for index, scrape := range scrapes {
-		if selections[index] = scrape.selectMetric(name, 1); name == otlp.UpName && (scrape.isUp || scrape.hasFailed) {
-			selections[index].minSeriesCount = 2
+// mayAffect is false if the state of up makes it of no interest to endFailures or endSuccess.
+func (s *scrape) mayAffect(up *recentSeries) bool {
+	if s.isUp {
+		return up.getStateAt(s.timestamp-1) == stateZero
+	}
+	return s.hasMarker && up.getStateAt(s.timestamp-1) == stateNonzero || up.findSuccessAfter(s.timestamp) >= 0
+}
+
+// endTargets passes end the endings that the scrapes of one partition imply.
+func (s *Service) endTargets(ctx context.Context, id topology.PartitionID, scrapes []*scrape, end func(...seriesEnding) error) error {
+	for _, scrape := range scrapes {
+		if scrape.isHashRemoved && !scrape.hasOnlyMarkers() {
+			ending := scrape.newEnding(scrape.labels, scrape.timestamp, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, otlp.TargetInfoName))
+			ending.minSeriesCount, ending.needsSuccessor = 2, true
+			if err := end(ending); err != nil {
+				return err
+			}
 		}
 	}
-	return found, s.readRecentSeries(ctx, id, selections, func(page []recentSeries) error {
-		for _, series := range page {
-			if index := series.selectionIndex; !haveConflictingLabels(series.labels, scrapes[index].labels) {
-				found[index] = append(found[index], series)
+	scrapes, err := s.removeSteadySuccesses(ctx, id, scrapes)
+	if err != nil {
+		return err
+	}
+	return s.readNeighbors(ctx, id, scrapes, func(group *scrapeGroup) error {
+		infos := map[string][]labels.Labels{}
+		for _, info := range group.infos {
+			hash := info.labels.Get(otlp.ResourceHashLabel)
+			infos[hash] = append(infos[hash], info.labels)
+		}
+		for _, scrape := range group.scrapes {
+			listEndings := scrape.endSuccess
+			if scrape.isUp {
+				listEndings = scrape.endFailures
+			}
+			if err := cmp.Or(end(listEndings(scrape.describeResources(group.ups, infos))...), ctx.Err()); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
 }
 
-func (s *Service) listTargetEndings(ctx context.Context, id topology.PartitionID, scrapes []*scrape) (endings []seriesEnding, err error) {
-	upLists, err := s.readMetric(ctx, id, scrapes, otlp.UpName)
-	if err != nil {
-		return nil, err
-	}
-	var split []*scrape
-	var splitUpLists [][]recentSeries
-	for index, scrape := range scrapes {
-		if slices.ContainsFunc(upLists[index], func(up recentSeries) bool { return up.labels.Get(otlp.ResourceHashLabel) != scrape.getHash() }) {
-			split, splitUpLists = append(split, scrape), append(splitUpLists, upLists[index])
-		}
-	}
-	infoLists, err := s.readMetric(ctx, id, split, otlp.TargetInfoName)
-	for index, scrape := range split {
-		own, others := scrape.describeResources(splitUpLists[index], infoLists[index])
-		if scrape.isUp {
-			endings = append(endings, scrape.endFailures(own, others)...)
-		} else {
-			endings = append(endings, scrape.endSuccess(own, others)...)
-		}
-	}
-	return endings, err
-}
-
-// describeResources omits the other resources whose attributes are not known. own has no samples if its up is not saved.
-func (s *scrape) describeResources(ups, infos []recentSeries) (own *recentSeries, others []scrapedResource) {
+// describeResources takes the labels of target_info by their hash. It omits the other resources
+// whose attributes are not known. own has no samples if its up is not saved.
+func (s *scrape) describeResources(ups []recentSeries, infos map[string][]labels.Labels) (own *recentSeries, others []scrapedResource) {
 	own = new(recentSeries)
+	isOfTarget := func(set labels.Labels) bool { return !haveConflictingLabels(set, s.labels) }
 	for index := range ups {
 		up := &ups[index]
-		hash := up.labels.Get(otlp.ResourceHashLabel)
-		position := slices.IndexFunc(infos, func(info recentSeries) bool { return info.labels.Get(otlp.ResourceHashLabel) == hash })
-		switch {
-		case hash == s.getHash():
+		switch isOwn, hash := s.hasResourceOf(up.labels), up.labels.Get(otlp.ResourceHashLabel); {
+		case !isOwn && !s.mayAffect(up) || s.isHashRemoved && hash != s.getHash() || !isOfTarget(up.labels):
+		case isOwn:
 			own = up
+		case s.isHashRemoved:
+			others = append(others, scrapedResource{up, up.labels.MatchLabels(true, otlp.PromotedLabels...)})
 		case hash == "":
 			others = append(others, scrapedResource{up, labels.EmptyLabels()})
-		case position >= 0:
-			others = append(others, scrapedResource{up, infos[position].labels})
+		default:
+			if position := slices.IndexFunc(infos[hash], isOfTarget); position >= 0 {
+				others = append(others, scrapedResource{up, infos[hash][position]})
+			}
 		}
 	}
 	return own, others
@@ -173,7 +196,7 @@ func (s *scrape) endFailures(own *recentSeries, others []scrapedResource) (endin
 			}
 		})
 		if (s.sender != 0 || resumesAt(own, s.timestamp)) && other.getStateAt(s.timestamp-1) == stateZero && hasAttributes(s.attributes, attributes.Labels()) {
-			endings = append(endings, s.newEnding(other.recentSeries, s.timestamp, failureMetrics))
+			endings = append(endings, s.newEnding(other.labels, s.timestamp, failureMetrics))
 		}
 	}
 	return endings
@@ -181,7 +204,7 @@ func (s *scrape) endFailures(own *recentSeries, others []scrapedResource) (endin
 
 // resumesAt reports whether a series has ended before timestamp, or has missed two scrapes. A Collector that restarts sends no stale markers.
 func resumesAt(up *recentSeries, timestamp int64) bool {
-	count, _ := slices.BinarySearchFunc(up.samples, timestamp, func(sample recentSample, target int64) int { return cmp.Compare(sample.timestamp, target) })
+	count, _ := up.searchSamples(timestamp)
 	if up.getStateAt(timestamp-1) == stateEnded {
 		return true
 	} else if count < 2 {
@@ -202,21 +225,25 @@ func (s *scrape) endSuccess(own *recentSeries, others []scrapedResource) (ending
 	if liveIndex >= 0 && (!s.hasMarker || own.getStateAt(s.timestamp-1) == stateZero || slices.ContainsFunc(others[liveIndex+1:], isLive)) {
 		return nil
 	} else if liveIndex >= 0 {
-		endings = append(endings, s.newEnding(others[liveIndex].recentSeries, s.timestamp))
+		endings = append(endings, s.newEnding(others[liveIndex].labels, s.timestamp))
 	}
 	for _, other := range others {
-		next := slices.IndexFunc(other.samples, func(sample recentSample) bool { return sample.timestamp > s.timestamp && sample.state == stateNonzero })
-		if next >= 0 && own.getStateAt(other.samples[next].timestamp-1) == stateZero {
-			endings = append(endings, s.newEnding(own, other.samples[next].timestamp, failureMetrics))
+		if next := other.findSuccessAfter(s.timestamp); next >= 0 && own.getStateAt(other.samples[next].timestamp-1) == stateZero {
+			endings = append(endings, s.newEnding(own.labels, other.samples[next].timestamp, failureMetrics))
 		}
 	}
 	return endings
 }
 
 // newEnding selects the series of the resource of up.
-func (s *scrape) newEnding(up *recentSeries, timestamp int64, restrictions ...*labels.Matcher) seriesEnding {
-	matchers := append(restrictions, labels.MustNewMatcher(labels.MatchEqual, otlp.ResourceHashLabel, up.labels.Get(otlp.ResourceHashLabel)))
-	up.labels.Range(func(label labels.Label) {
+func (s *scrape) newEnding(up labels.Labels, timestamp int64, restrictions ...*labels.Matcher) seriesEnding {
+	matchers := append(restrictions, labels.MustNewMatcher(labels.MatchEqual, otlp.ResourceHashLabel, up.Get(otlp.ResourceHashLabel)))
+	for _, name := range otlp.PromotedLabels {
+		if s.isHashRemoved && !up.Has(name) {
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, ""))
+		}
+	}
+	up.Range(func(label labels.Label) {
 		switch {
 		case isResourceSpecific(label.Name):
 		case label.Name == model.JobLabel || label.Name == model.InstanceLabel:
@@ -253,5 +280,8 @@ func hasAttributes(all, some labels.Labels) (hasAll bool) {
 
 // containsValue allows for the joined values of attributes such as k8s.pod.name and k8s_pod_name.
 func containsValue(joined, text string) bool {
+	if len(joined) <= len(text) {
+		return joined == text
+	}
 	return strings.Contains(otlp.ValueSeparator+joined+otlp.ValueSeparator, otlp.ValueSeparator+text+otlp.ValueSeparator)
 }

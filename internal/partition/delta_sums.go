@@ -21,6 +21,8 @@ const (
 	maxSeparateDeltas = 4
 	// maxPairSumDeltas bounds a sum that has a sender, since each delta of another replica is compared with all of its deltas.
 	maxPairSumDeltas = 4096
+	// maxSumBuckets bounds a sum of several histograms from topology.ClusterVersion8 on. A node of 128 MiB accepts as many in one.
+	maxSumBuckets = 4096
 )
 
 // sumKey is equal for the deltas that can be added up.
@@ -38,6 +40,26 @@ type pendingSum struct {
 	// identities has that of each of indexes, and repeats the indexes of their further copies in the write.
 	identities map[uint64]int
 	repeats    []int
+	buckets    map[bucketKey]struct{}
+}
+
+type bucketKey struct {
+	schema, index int32
+	isNegative    bool
+}
+
+// addBuckets reports whether the sum has room for sample. If not, it has none for any other.
+func (s *pendingSum) addBuckets(sample *histogram.FloatHistogram) (hasRoom bool) {
+	for side, spans := range [...][]histogram.Span{sample.PositiveSpans, sample.NegativeSpans} {
+		key := bucketKey{schema: sample.Schema, isNegative: side == 1}
+		for _, span := range spans {
+			key.index += span.Offset
+			for end := key.index + int32(span.Length); key.index != end && len(s.buckets) <= maxSumBuckets; key.index++ {
+				s.buckets[key] = struct{}{}
+			}
+		}
+	}
+	return len(s.buckets) <= maxSumBuckets
 }
 
 // sumTable is the part of an appender for a write with mergesStreams.
@@ -77,24 +99,34 @@ func (a *appender) addToSum(index int) (isAdded bool) {
 		!key.isLate && delta.Find(a.replica.deltas.ListRecords(key.id, added.Timestamp), &added) != nil {
 		return false
 	}
-	sums := a.sums.pending[key.id]
-	position := len(sums) - 1
-	for position >= 0 && sums[position].key != key {
-		position--
-	}
-	if position < 0 {
-		position, sums = len(sums), append(sums, &pendingSum{key: key, identities: map[uint64]int{}})
-		a.sums.pending[key.id], a.sums.pendingIDs = sums, append(a.sums.pendingIDs, key.id)
-	}
-	sum := sums[position]
 	a.outcomes[index] = summed
-	if first, isRepeated := sum.identities[added.GetIdentity()]; !isRepeated {
-		sum.identities[added.GetIdentity()], sum.indexes = index, append(sum.indexes, index)
-	} else if write.values[first] == write.values[index] && (!key.isHistogram || write.histograms[first].Equals(write.histograms[index])) {
-		sum.repeats = append(sum.repeats, index)
-	} else {
-		a.outcomes[index] = store.Conflict
+	var last *pendingSum
+	for _, sum := range a.sums.pending[key.id] {
+		if sum.key != key {
+			continue
+		} else if first, isRepeated := sum.identities[added.GetIdentity()]; !isRepeated {
+			last = sum
+			continue
+		} else if write.values[first] == write.values[index] && (!key.isHistogram || write.histograms[first].Equals(write.histograms[index])) {
+			sum.repeats = append(sum.repeats, index)
+		} else {
+			a.outcomes[index] = store.Conflict
+		}
+		return true
 	}
+	isBounded := key.isHistogram && a.replica.hasVersion8
+	if last == nil || isBounded && !last.addBuckets(write.histograms[index]) {
+		if last != nil {
+			last.buckets = nil
+		}
+		last = &pendingSum{key: key, identities: map[uint64]int{}}
+		a.sums.pending[key.id], a.sums.pendingIDs = append(a.sums.pending[key.id], last), append(a.sums.pendingIDs, key.id)
+		if isBounded {
+			last.buckets = map[bucketKey]struct{}{}
+			last.addBuckets(write.histograms[index])
+		}
+	}
+	last.identities[added.GetIdentity()], last.indexes = index, append(last.indexes, index)
 	return true
 }
 

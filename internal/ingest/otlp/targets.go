@@ -16,11 +16,17 @@ const (
 	ValueSeparator    = valueSeparator
 )
 
+// PromotedLabels are those that each series gets from attributes of its resource. The caller must not change them.
+var PromotedLabels = slices.Sorted(slices.Values(promotedLabels))
+
 // Resource is one ResourceMetrics message.
 type Resource = resource
 
 // GetHash returns the value of ResourceHashLabel, which can be empty.
 func (r *resource) GetHash() string { return r.hash }
+
+// IsScraped reports whether the resource is a target of the Collector's prometheus receiver.
+func (r *resource) IsScraped() bool { return r.isScraped }
 
 // ListLabels returns the attributes as target_info has them, without job, instance, and the labels that a write sets or removes.
 func (r *resource) ListLabels(extraLabels map[string]string, replicaLabels []string) labels.Labels {
