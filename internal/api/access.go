@@ -112,6 +112,13 @@ func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, erro
 	return ids, unconfirmedErr
 }
 
+// recordIgnoredHeader takes a request that is served as tenant.Anonymous. TenantPath is how a client asks whether the header applies.
+func (s *Server) recordIgnoredHeader(r *http.Request) {
+	if name, tenants := r.Header.Get(tenant.Header), s.getTenants(); name != "" && name != tenant.Anonymous.String() && tenants != nil && r.URL.Path != TenantPath {
+		tenants.RecordIgnoredHeader(r.Context())
+	}
+}
+
 // authorize returns the tenants that r names, if it may use a route for them. For Write, the handler must also call tenant.ConfirmAccess.
 func (s *Server) authorize(access Access, r *http.Request) ([]tenant.ID, error) {
 	ids, headerErr := s.parseTenants(access, r)

@@ -31,6 +31,7 @@ type fixedTenants struct {
 }
 
 func (f *fixedTenants) IsEnabled(context.Context) (bool, error) { return f.isEnabled, nil }
+func (f *fixedTenants) RecordIgnoredHeader(context.Context)     {}
 func (f *fixedTenants) ConfirmConfig(context.Context) error     { return nil }
 func (f *fixedTenants) RefreshConfig(context.Context) error     { return nil }
 func (f *fixedTenants) GetConfig() *runtimeconfig.Config        { return &f.config }

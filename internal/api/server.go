@@ -175,6 +175,7 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 			w.Header().Set(AppliedTenantHeader, tenant.FormatList(tenants))
 		} else if access.IsTenantScoped() {
 			tenants = anonymousOnly
+			s.recordIgnoredHeader(r)
 		}
 		if tenants != nil {
 			r = r.WithContext(tenant.NewContext(r.Context(), tenants...))

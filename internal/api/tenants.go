@@ -27,6 +27,8 @@ const TenantPath = "/api/v1/status/tenant"
 type Tenants interface {
 	// IsEnabled reports whether tenant.Header applies. With an error, that is what the node last knew.
 	IsEnabled(context.Context) (bool, error)
+	// RecordIgnoredHeader follows the authorization of a request whose tenant.Header does not apply.
+	RecordIgnoredHeader(context.Context)
 	// ConfirmConfig returns once GetConfig is as new as the last reload. RefreshConfig also covers a change without one, and always asks the coordinator.
 	ConfirmConfig(context.Context) error
 	RefreshConfig(context.Context) error

@@ -46,6 +46,9 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	layout := clusterLayout{PartitionLabel: cluster.PartitionLabel, IsAlive: map[topology.NodeID]bool{}, Documents: map[string][]byte{}}
 	layout.Definitions, _ = json.Marshal(s.config.Rules.GetRuleSet().ListFileRules()) // Strings, integers and their containers always marshal.
 	layout.Tenants, layout.RestoredBackups = s.config.Tenants.ListTenants(), s.getClaims().RestoredBackups
+	if s.config.Tenants.HasClientsWithIgnoredHeader() {
+		layout.Documents[topology.TenantHeaderIgnoredDocument] = []byte{1}
+	}
 	layout.ImportSources = map[string]map[string]string{}
 	for _, owner := range layout.Tenants {
 		if sources := s.listSources(owner); len(sources) > 0 {

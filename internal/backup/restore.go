@@ -262,7 +262,7 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 	if backup.HasPartialDeletion {
 		result.Warning = strings.TrimSuffix(partialDeletionWarning+"; "+result.Warning, "; ")
 	}
-	return result, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID))
+	return result, s.checkTenantHeader(ctx, backup, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID)))
 }
 
 // sendImportSources fails if an import into the cluster has given the series of another source the same labels.

@@ -92,6 +92,7 @@ type Config struct {
 // Tenants is implemented by *tenancy.Service.
 type Tenants interface {
 	ListTenants() []tenant.ID
+	HasClientsWithIgnoredHeader() bool
 	RegisterTenant(context.Context, tenant.ID) error
 }
 

@@ -4,6 +4,8 @@ package topology
 const (
 	// TenantsEnabledDocument exists once a node of an upgraded cluster has run with --tenants.
 	TenantsEnabledDocument = "tenants/enabled"
+	// TenantHeaderIgnoredDocument, from ClusterVersion8 on, exists once an upgraded cluster has served a client as the anonymous tenant in spite of its header.
+	TenantHeaderIgnoredDocument = "tenants/header-ignored"
 	// TenantNamesDocument is the JSON list of the tenants that have written, without the anonymous one.
 	TenantNamesDocument = "tenants/names"
 	// RuntimeConfigDocument has the tenants' tokens and limits.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +72,44 @@ func TestUpgradedClusterIgnoresTheTenantHeaderUntilTheFlagIsSet(t *testing.T) {
 	require.Contains(t, reply.Body, `["enabled","returned"]`)
 	output, err = explainForTenant()
 	require.NoError(t, err, output)
+}
+
+func TestRestoreNamesTheHeaderThatItsSourceIgnored(t *testing.T) {
+	t.Parallel()
+	options := map[string]any{"partitions": 2}
+	source := harness.StartClusterOf(t, buildRelease(t, releaseWithoutTenants), 1, options)
+	restartWith(t, source.Nodes[0], harness.Executable)
+	harness.WaitReady(t, source.Nodes[0])
+	harness.WaitUntil(t, func() error {
+		if version := getClusterVersion(t, source.Nodes[0]); version < topology.ClusterVersion8 {
+			return fmt.Errorf("the cluster has version %d", version)
+		}
+		return nil
+	})
+	runCommand := func(cluster *localcluster.Cluster, arguments ...string) (string, error) {
+		arguments = append(arguments, "--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken))
+		output, err := exec.CommandContext(t.Context(), harness.Executable, arguments...).CombinedOutput()
+		return string(output), err
+	}
+	timestamp := time.Now().Truncate(15 * time.Second).Add(-time.Hour).UnixMilli()
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("up{instance=\"a\"} 1 %d\n", timestamp))
+	for _, header := range []string{"anonymous", "team"} {
+		harness.WaitUntil(t, func() error {
+			reply, err := harness.Send(http.MethodGet, source.URLs()[0]+"/api/v1/labels", "", tenant.Header, header)
+			if err == nil && !strings.Contains(reply.Body, "instance") {
+				err = fmt.Errorf("status %d: %s", reply.Status, reply.Body)
+			}
+			return err
+		})
+		directory, target := t.TempDir(), harness.StartCluster(t, 1, options)
+		output, err := runCommand(source, "backup", directory)
+		require.NoError(t, err, output)
+		output, err = runCommand(source, "restore", directory)
+		require.NoError(t, err, output)
+		output, err = runCommand(target, "restore", directory)
+		require.Equal(t, header == "team", err != nil, output)
+		require.Equal(t, header == "team", strings.Contains(output, "restore-applies-tenant-header"), output)
+		harness.EndRestoredSenderWait(t, target, timestamp)
+		require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(up)", timestamp))
+	}
 }
