@@ -187,7 +187,7 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 			rules = []byte("{}")
 		}
 		run := s.newSampleRun(name, restoreID, "", pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: rules})
-		run.sourceReplicaLabels = backup.ReplicaLabels
+		run.sourceID, run.sourceReplicaLabels = backup.ClusterID, backup.ReplicaLabels
 		return run
 	}
 	// runs starts with that of tenant.Anonymous, and has those of the selected tenants with rules.
@@ -229,10 +229,21 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 	if selected != "" && selected != anonymous {
 		runs = runs[1:]
 	}
+	if first.epoch.Watermark == 0 && first.epoch.ClusterVersion >= topology.ClusterVersion5 {
+		if err := beginRuns(ctx, runs, result.NewestTime); err != nil {
+			return result, err
+		}
+	}
 	err = withWorkDirectory(s.options.TempDirectory, first.epoch.ClusterID, first.options.restoreID, func(directory string) error {
 		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states, installed: first.installed}
 		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
+		stopRenewals := startRenewals(ctx, func(ctx context.Context) {
+			if slices.ContainsFunc(runs, func(run *sampleRun) bool { return run.hasBegun }) {
+				_ = first.sendUpdate(ctx, clusterUpdate{RestoreID: first.options.restoreID}) // The lease lasts for several renewals.
+			}
+		})
 		converted, err := c.convertPartitions(ctx, install.isIntact)
+		stopRenewals()
 		if err != nil {
 			return err
 		}
@@ -263,6 +274,24 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 		result.Warning = strings.TrimSuffix(partialDeletionWarning+"; "+result.Warning, "; ")
 	}
 	return result, s.checkTenantHeader(ctx, backup, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID)))
+}
+
+// beginRuns precedes the download in an empty cluster, as an install does. Senders can return meanwhile, and the rules must then wait.
+func beginRuns(ctx context.Context, runs []*sampleRun, newestTime int64) error {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *sampleRun) bool { return run.hasBegun })
+	for _, run := range runs {
+		if err := run.checkSamples(ctx); err != nil {
+			return err
+		}
+	}
+	for _, run := range runs {
+		if !run.plan.SkipsHistory {
+			continue
+		} else if err := run.beginRestore(ctx, newestTime, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sendImportSources fails if an import into the cluster has given the series of another source the same labels.

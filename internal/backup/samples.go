@@ -51,7 +51,8 @@ type sampleRun struct {
 	isRerun bool
 	// stateFiles is the result of selectStateFiles.
 	stateFiles []File
-	// sourceReplicaLabels and omission are those of repository.Manifest and repository.Tenant.
+	// sourceID, sourceReplicaLabels and omission are those of repository.Manifest and repository.Tenant.
+	sourceID            string
 	sourceReplicaLabels []string
 	omission            string
 	// workDirectory is that of withWorkDirectory.
@@ -204,6 +205,7 @@ func (r *sampleRun) setTimeRange(maxProgress int64) error {
 // beginRestore announces a restore whose newest sample is at newestTime.
 func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restoredLabels ruleeval.RestoredLabels) (err error) {
 	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory, Labels: restoredLabels}
+	r.request.SourceID, r.request.HasOmission = r.sourceID, r.omission != ""
 	if len(r.manifest.Rules) > 0 {
 		if r.request.Source, err = decodeRules(r.manifest.Rules); len(r.request.Source.Namespaces) > 0 && r.epoch.ClusterVersion < topology.ClusterVersion5 {
 			err = fmt.Errorf("the backup has groups of the ruler API, which need cluster version %d, and the cluster is at %d; upgrade all its nodes", topology.ClusterVersion5, r.epoch.ClusterVersion)

@@ -146,6 +146,8 @@ type epochInfo struct {
 	ReplicaLabels []string        `json:"replicaLabels,omitempty"`
 	// TenantRules is Rules for the other tenants than tenant.Anonymous that have a rule set, by name.
 	TenantRules map[string]json.RawMessage `json:"tenantRules,omitempty"`
+	// KeepsTypedBounds is the result of Service.keepsTypedBounds.
+	KeepsTypedBounds bool `json:"keepsTypedBounds,omitempty"`
 }
 
 // listRules returns Rules and TenantRules, by the name of the tenant.
@@ -224,8 +226,15 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
-		cluster.RecoveryGeneration, true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules,
+		cluster.RecoveryGeneration, true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules, s.keepsTypedBounds(),
 	}, nil
+}
+
+// keepsTypedBounds reports whether an import keeps le and quantile as they are written after a "# TYPE", like the cluster's text writes.
+// An earlier cluster can have imported the same file with rewritten ones.
+func (s *Service) keepsTypedBounds() bool {
+	switchTime, _ := s.config.Coordinator.GetDocument(topology.IdentitySwitchDocument)
+	return s.config.Coordinator.Map().FoundingVersion >= topology.ClusterVersion8 && len(switchTime) == 0
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.

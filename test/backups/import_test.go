@@ -82,3 +82,14 @@ func TestImportOfARecordedNameAndItsReaderDoublesNoUnstoredPoint(t *testing.T) {
 	s.waitUntilStored(cluster, s.end)
 	requireCounts()
 }
+
+func TestImportAndTextWriteGiveATypedBucketOneSeries(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cluster := s.startCluster(1, map[string]any{"partitions": 2})
+	const typeLine = "# TYPE latency histogram\n"
+	history := fmt.Sprintf("%slatency_bucket{le=\"1\"} 1 %d\nlatency_bucket{le=\"1\"} 1 %d\n# EOF\n", typeLine, s.end/1000-30, s.end/1000-15)
+	s.requireCommand(cluster, "import", harness.WriteFile(t, "history.om", history), "--state-file", filepath.Join(t.TempDir(), "state"))
+	s.writeText(cluster, "anonymous", typeLine+formatScrapes(`latency_bucket{le="1"}`, s.end-minute/4, s.end+1))
+	require.Equal(t, map[string]float64{`{le="1"}`: 3}, harness.Query(t, cluster.URLs()[0], "count_over_time(latency_bucket[1h])", s.end))
+}

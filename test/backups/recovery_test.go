@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -270,4 +271,48 @@ func TestRulesOfALaterRestoredTenantContinueWhereTheBackupEnds(t *testing.T) {
 	}
 	s.writeText(target, "anonymous", formatScrapes("load", s.end+minute/4, s.end+3*minute+1))
 	require.Equal(t, map[string]float64{"{}": 33}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end+3*minute))
+}
+
+// A sample of host b is late, and arrives between the two backups.
+func TestLaterBackupCorrectsTheRecordedPointsOfARestoredOne(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeText(source, "anonymous", formatScrapes(`load{instance="a"}`, s.end-10*minute, s.end-3*minute+1))
+	s.queryTenant(source, "anonymous", "total", s.end-3*minute)
+	s.requireCommand(source, "backup", directory)
+	s.requireCommand(target, "restore", directory)
+	s.writeText(source, "anonymous", formatScrapes(`load{instance="b"}`, s.end-4*minute, s.end+1)+formatScrapes(`load{instance="a"}`, s.end-3*minute, s.end+1))
+	expected := s.queryTenant(source, "anonymous", "total[1h]", s.end)
+	s.requireCommand(source, "backup", directory)
+	s.requireCommand(target, "restore", directory)
+	require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[1h]", s.end))
+}
+
+// The backlog arrives while the command waits for its first chunk. The cluster has another partition count, and so gets samples.
+func TestRulesWaitDuringTheDownloadOfARestoreBySamples(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rules := []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: long, expr: 'sum(count_over_time(load[2h]))'}]}]")}
+	source, target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules}), s.startCluster(1, map[string]any{"partitions": 3, "rules": rules})
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-5*minute, s.end))
+	s.queryTenant(source, "anonymous", "long", s.end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	var status string
+	writeBacklog := sync.OnceFunc(func() {
+		s.writeText(target, "anonymous", formatScrapes("load", s.end, s.end+minute+1))
+		status = s.readStatus(target)
+	})
+	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+			writeBacklog()
+		}
+		next.ServeHTTP(w, r)
+	})
+	s.requireCommand(target, "restore", s3Target)
+	writeBacklog() // It orders the read of status after its write.
+	require.Contains(t, status, "Restore:", "the rules wait for the restores that the status lists")
+	harness.AdvanceWatermark(t, target, s.end+minute)
+	require.Equal(t, map[string]float64{"{}": 25}, harness.Query(t, target.URLs()[0], "sum(long)", s.end+minute))
 }

@@ -28,6 +28,8 @@ type StartDocument struct {
 	Names map[string]RestoredName `json:"names,omitempty"`
 	// IsAdopted reports that the rule set continues the backup's rules of Names, whose watermark is RecordingSince.
 	IsAdopted bool `json:"isAdopted,omitempty"`
+	// AdoptedSourceID, while IsAdopted, identifies the cluster of that backup, or is empty.
+	AdoptedSourceID string `json:"adoptedSourceId,omitempty"`
 }
 
 // RestoredName says how far a backup has the points of one recorded name as samples.
