@@ -79,7 +79,7 @@ func (e *Engine) CheckCounterInput(ctx context.Context, epoch topology.Epoch, fu
 	return nil
 }
 
-// checkDeltaPoints returns ErrDeltaCounter if source selects a stored series that has a marker with topology.DeltaPointLabel in its range.
+// checkDeltaPoints returns ErrDeltaCounter if source selects a stored point that has a marker with topology.DeltaPointLabel.
 func (e *Engine) checkDeltaPoints(ctx context.Context, epoch topology.Epoch, function string, source CopiedSelector, names topology.DeltaNames) error {
 	matchers := names.SelectDeltaPointMarkers(source.Matchers)
 	views, canCopy := e.config.Views.(Copier)
@@ -90,17 +90,38 @@ func (e *Engine) checkDeltaPoints(ctx context.Context, epoch topology.Epoch, fun
 	if err != nil || len(markers) == 0 {
 		return err
 	}
-	isMarked := make(map[string]bool, len(markers))
+	markersByHash := make(map[string]labels.Labels, len(markers))
 	for _, marker := range markers {
-		isMarked[marker.Get(topology.PointSeriesLabel)] = true
+		markersByHash[marker.Get(topology.PointSeriesLabel)] = marker
 	}
 	listed, err := views.ListStoredSeries(ctx, epoch, e.newDeltaSelection(ctx, source.Matchers, source.MinTime, source.MaxTime))
 	for _, series := range listed {
-		if isMarked[topology.HashSeries(series)] {
+		if marker, isMarked := markersByHash[topology.HashSeries(series)]; isMarked && e.hasMarkedPoint(ctx, epoch, series, marker, source) {
 			return ErrDeltaCounter.Errorf("%s would misread %.500s, which a rule has recorded from OTLP deltas; use sum_over_time over those", function, series)
 		}
 	}
 	return err
+}
+
+// hasMarkedPoint is false if all marked points of series in the range of source are deleted. It is true after an error.
+func (e *Engine) hasMarkedPoint(ctx context.Context, epoch topology.Epoch, series, marker labels.Labels, source CopiedSelector) bool {
+	var times [2][]int64
+	for index, set := range []labels.Labels{series, marker} {
+		var matchers []*labels.Matcher
+		set.Range(func(label labels.Label) {
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
+		})
+		stored, err := e.config.Summaries.ReadSamples(ctx, epoch, e.newDeltaSelection(ctx, matchers, source.MinTime, source.MaxTime))
+		found := slices.IndexFunc(stored, func(other summary.Series) bool { return labels.Equal(other.Labels, set) })
+		if err != nil || found < 0 {
+			return true
+		}
+		times[index] = stored[found].Timestamps
+	}
+	return slices.ContainsFunc(times[1], func(time int64) bool {
+		_, isStored := slices.BinarySearch(times[0], time)
+		return isStored
+	})
 }
 
 // checkDeltaSeries returns ErrDeltaCounter if source selects a sample of a series with topology.TemporalityLabel.

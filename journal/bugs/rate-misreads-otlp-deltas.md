@@ -18,7 +18,7 @@ The lookup of a marker's series ignored the selector's other matchers, so one de
 
 Markers still refused a job that mixes temporalities under one name as a whole, and any selector that reached over 256 of them.
 
-**Fix.** Deltas [have the label](../otlp-labels.md#finding-deltas) that was rejected above: the upgrade splits their series anyway. A counter function is refused exactly if it reads a sample with that label, also through a subquery or a recording rule. Markers are still read for older deltas, in any number, by name and job: nothing else that was saved tells those from the job's counters.
+**Fix.** Deltas [have the label](../otlp-labels.md#finding-deltas) that was rejected above: the upgrade splits their series anyway. A counter function is refused exactly if it reads a sample with that label, also through a subquery or a recording rule. Markers are still read for older deltas, in any number, by name and job: nothing else that was saved tells those from the job's counters (`TestRateIsRefusedForACounterOfAJobWithEarlierDeltas`, an expected failure).
 
 **The limit that remains.** Release f86673b stored five deltas of 30, and an idle counter at 30, as the same labels, timestamps, values and metadata. The first history demands a refusal, and the second a rate of 0. The data directories are equal, so no later release can serve both; refusing both would refuse every counter of that release. A model that did not write this proof checked it.
 
@@ -28,7 +28,7 @@ Markers still refused a job that mixes temporalities under one name as a whole, 
 - A marker per name would refuse the cumulative jobs under it, and one with the point's own labels would show in `{job="x"}`. So it has a hash of them, like the other markers of points.
 - One check per series would be a fan-out each. It runs only if the rule has both deltas and other inputs, and then halves the range of a series that has both.
 
-A query compares the markers and the series of its whole range. So it is also refused if a marked point was deleted, and the series has another sample in that range. Points that 67b4063 stored have no marker, and fall under the limit above once their deltas are gone. Tests: `TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem`, `TestRateOverARecordedSumOfDeltasIsRefusedWithoutTheDeltasOrTheRule`.
+At first a query compared the markers and the series of its whole range, so it stayed refused after the marked points were deleted. It now reads both series before it refuses, and compares their timestamps (`TestRateIsAnsweredOnceThePointsFromDeltasAreDeleted`). Points that 67b4063 stored have no marker, and fall under the limit above once their deltas are gone (`TestRateReadsUnmarkedPointsOfDeletedDeltas`, an expected failure). Marking them during an upgrade, while the deltas exist, was not tried. Tests: `TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem`, `TestRateOverARecordedSumOfDeltasIsRefusedWithoutTheDeltasOrTheRule`.
 
 **Unions.** The check moves the query's matchers to the selectors of the rule. They did not pass `or on (...)`, `topk` or a constant `label_replace`, so all series of such a union were refused. The first two change no row, so the check now removes them; the filter evaluates the third. `TestRateIsRefusedOnlyForTheSeriesOfAUnionThatComeFromDeltas`. Still refused: a series whose deltas the left side of `or` hides, and one that only a computed label tells apart. Both need the rule to be evaluated in the check.
 

@@ -7,4 +7,4 @@
 - **Test:** `TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored`; the open part is `TestReaderOfTwoIndistinguishableQueryOffsetsChangesWhenTheyAreStored`.
 - **Cost:** None known.
 
-**Closed.** Where labels do not tell, each stored point gets a sample of `panedb_rule_point` that names its offset. Evaluating the stored step of each candidate again was tried first. It failed once the inputs were deleted: a reader's point changed from 25 to 21 (`TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheInputsAreDeleted`). Keeping the name's boundary one offset behind its readers' was rejected: a name in a cycle cannot be behind itself, and a pending deletion needs both at its watermark. The markers double the series of such a name. Points that a node of 7a90b46 stores have none, and count as the first rule's. The test above now has rules that no label tells apart, and a cycle.
+**Closed.** Where labels do not tell, each stored point gets a sample of `panedb_rule_point` that names its offset. Evaluating the stored step of each candidate again was tried first. It failed once the inputs were deleted: a reader's point changed from 25 to 21 (`TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheInputsAreDeleted`). Keeping the name's boundary one offset behind its readers' was rejected: a name in a cycle cannot be behind itself, and a pending deletion needs both at its watermark. The markers double the series of such a name. Points that a node of 7a90b46 stores have none, and count as the first rule's (`TestReaderOfTwoQueryOffsetsChangesIfAnEarlierReleaseStoresTheirPoints`, an expected failure). That release's code cannot be changed, and evaluating its steps again is the attempt that failed above. The test above now has rules that no label tells apart, and a cycle.

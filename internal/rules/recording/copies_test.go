@@ -202,3 +202,57 @@ func TestRateIsRefusedForASeriesThatHidesDeltasInAUnion(t *testing.T) {
 		require.ErrorIs(t, err, query.ErrDeltaCounter, "unexpected pass: every point is of the counter")
 	})
 }
+
+// storeSumWithOneDelta stores the points of "total", over a counter at the steps 0 to 49 and a delta at step 5.
+func storeSumWithOneDelta(t *testing.T, writeDelta deltaWriter) (node *testNode, queryRate func() error) {
+	node = startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: total, expr: sum by (job) (orders)}]}]`))
+	for step := range int64(130) {
+		if step < 50 {
+			node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "shop"), startTime+step*pane, float64(step))
+		}
+		if step == 5 {
+			writeDelta(node, "orders", "b", "shop", startTime+step*pane)
+		}
+		node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("orders", "total", PointMetric)))
+		node.WriteSteps(step, step)
+	}
+	node.Fixture.DeleteSeries("orders", topology.DeltaMarkerMetric)
+	node.WriteSteps(130, 130)
+	return node, func() error {
+		_, err := node.Queries.Range(t.Context(), query.Request{Query: "rate(total[1h])", Start: startTime + 49*pane, End: startTime + 49*pane, Step: pane})
+		return err
+	}
+}
+
+func TestRateIsAnsweredOnceThePointsFromDeltasAreDeleted(t *testing.T) {
+	runWithEachDeltaFormat(t, func(t *testing.T, writeDelta deltaWriter) {
+		node, queryRate := storeSumWithOneDelta(t, writeDelta)
+		require.NoError(t, node.tryDeletion("total", 0, startTime+10*pane, true))
+		require.ErrorIs(t, queryRate(), query.ErrDeltaCounter)
+		require.NoError(t, node.tryDeletion("total", 0, startTime+46*pane, true))
+		require.NoError(t, queryRate())
+	})
+}
+
+// This is an expected failure. Release 67b4063 stored the same points without markers, and they then equal those of a counter.
+func TestRateReadsUnmarkedPointsOfDeletedDeltas(t *testing.T) {
+	runWithEachDeltaFormat(t, func(t *testing.T, writeDelta deltaWriter) {
+		node, queryRate := storeSumWithOneDelta(t, writeDelta)
+		node.Fixture.DeleteSeries(PointMetric)
+		node.WriteSteps(131, 131)
+		require.NoError(t, queryRate(), "unexpected pass: the correct result is a refusal")
+	})
+}
+
+// This is an expected failure. Release 7a90b46 marked deltas only by their name and job.
+func TestRateIsRefusedForACounterOfAJobWithEarlierDeltas(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, "groups: []"))
+	for step := range int64(4) {
+		node.markDeltas("orders", "shop", startTime+step*pane)
+		node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "delta", "job", "shop"), startTime+step*pane, 30)
+		node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "counter", "job", "shop"), startTime+step*pane, float64(step))
+		node.WriteSteps(step, step)
+	}
+	_, err := node.Queries.Instant(t.Context(), query.Request{Query: `rate(orders{instance="counter"}[1m])`})
+	require.ErrorIs(t, err, query.ErrDeltaCounter, "unexpected pass: the series is a counter")
+}

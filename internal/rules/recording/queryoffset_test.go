@@ -157,3 +157,19 @@ func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheInputsAreDeleted(t
 		}
 	}
 }
+
+// This is an expected failure. A node of release 7a90b46 stores the same points without markers, so they count as those of the first rule.
+func TestReaderOfTwoQueryOffsetsChangesIfAnEarlierReleaseStoresTheirPoints(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}, {name: b, query_offset: 1m, rules: [{record: r, expr: other}]},
+		{name: c, rules: [{record: copy, expr: r or missing offset -5m}]}]`))
+	for step := range int64(30) {
+		node.Write("other", "b", startTime+step*pane, float64(step))
+		node.RunLoads(step, float64(step))
+	}
+	require.Equal(t, []float64{25, 21}, node.QueryAt("copy", startTime+25*pane))
+	require.False(t, node.commitDeletion("load"))
+	last := node.writeUntilApplied()
+	node.Fixture.DeleteSeries(PointMetric)
+	node.WriteSteps(last+1, last+1)
+	require.Equal(t, 25.0, node.QueryAt(`copy{instance="b"}`, startTime+25*pane)[0], "the correct value is 21")
+}
