@@ -17,4 +17,13 @@
 - **Rejected:** Omitting every sample in the rule's time range. That drops the series of another site, which the cluster's rule never saw. Taking any stored point on the grid for the cluster's own drops the start of each unit of a source with aligned evaluations and a shorter interval.
 - **Tests:** `TestImportOfAServerWithTheSameRuleDoublesNoPoint`, `TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded`, `TestImportOmitsTheAlertSamplesOfStepsThatTheRulesHaveWritten`.
 - **Cost:** Up to three reads for each 1,024 imported series of a recorded name, or one for each write of history from before the cluster's rules and its last day. Not measured.
-- **Limit:** A restore drops the `panedb_rule_stored` series, so beside restored points the partition still refuses the imported ones (`TestImportDoesNotRecognizeRestoredPoints`, an expected failure).
+
+## Beside restored points
+
+- **Found by:** a model's reading of that fix.
+- **How it showed:** After a restore, the import of a Prometheus with the same rules exited with 1, although that is how the time after a backup is filled.
+- **Cause:** A restore drops the markers that show whose the stored points are.
+- **Fix:** A backup states the steps of each rule, from its start or from the last step that an import has written. The restored cluster keeps them in the document `restored-steps`, and passes them on in its own backups.
+- **Rejected:** Restoring the markers. A boundary would become the target's own, and the sizes conflict with the target's.
+- **Tests:** `TestImportOmitsTheStepsOfRestoredPoints`, `TestImportAfterARestoreDoublesNoRestoredPoint`.
+- **Cost:** A backup reads `panedb_rule_imported` once. Backups of earlier releases state no steps, so beside their points the import is still refused, with a count.

@@ -93,3 +93,25 @@ func TestImportAndTextWriteGiveATypedBucketOneSeries(t *testing.T) {
 	s.writeText(cluster, "anonymous", typeLine+formatScrapes(`latency_bucket{le="1"}`, s.end-minute/4, s.end+1))
 	require.Equal(t, map[string]float64{`{le="1"}`: 3}, harness.Query(t, cluster.URLs()[0], "count_over_time(latency_bucket[1h])", s.end))
 }
+
+// The import fills the time after the backup from a Prometheus with the same rule, which also has the time before.
+func TestImportAfterARestoreDoublesNoRestoredPoint(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, backupEnd := s.startCluster(1, options), s.end-30*minute
+	s.writeText(source, "anonymous", formatScrapes("load", backupEnd-5*minute, backupEnd+1))
+	s.queryTenant(source, "anonymous", "total", backupEnd)
+	s.requireCommand(source, "backup", directory)
+	target := s.startCluster(1, options)
+	s.writeText(target, "anonymous", formatScrapes("other", s.end-minute, s.end+1))
+	s.queryTenant(target, "anonymous", "other", s.end)
+	s.requireCommand(target, "restore", directory)
+	var text strings.Builder
+	for timestamp := backupEnd - 5*minute + 7000; timestamp < backupEnd+10*minute; timestamp += minute / 4 {
+		fmt.Fprintf(&text, "total 1 %d\n", timestamp/1000)
+	}
+	s.requireCommand(target, "import", harness.WriteFile(t, "history.om", text.String()+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state"))
+	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", backupEnd))
+	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", backupEnd+10*minute))
+}

@@ -33,6 +33,7 @@ type BackupState struct {
 	// Deletions holds the pending ones, by ascending ID. DeletedPoints selects the recorded points that they remove.
 	Deletions     []Deletion    `json:"deletions,omitempty"`
 	DeletedPoints []SampleRange `json:"deletedPoints,omitempty"`
+	Steps         RecordedSteps `json:"steps,omitempty"`
 	// ImportedTimes is the document importedTimesKey.
 	ImportedTimes map[string]int64 `json:"importedTimes,omitempty"`
 }
@@ -114,7 +115,8 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 		}
 		state.Names[name] = restored
 	}
-	return state, nil
+	state.Steps, err = s.listRecordedSteps(ctx, published, set, markers, state.Names)
+	return state, err
 }
 
 var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, importedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric}

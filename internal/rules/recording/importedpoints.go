@@ -96,6 +96,7 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		if len(rules) == 0 {
 			continue
 		}
+		restored := (*s.restoredSteps.getValue())[output.metricName]
 		includesUnstored, boundary := rules[0].IsRecording && !comparison.SkipsHistory, int64(0)
 		if includesUnstored {
 			if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[output.metricName]); err != nil {
@@ -103,7 +104,7 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 			}
 		}
 		for runs := range slices.Chunk(all, maxComparedSeries) {
-			own, err := s.readOwnPoints(ctx, published, set, rules, runs, includesUnstored)
+			own, err := s.readOwnPoints(ctx, published, set, rules, restored, runs, includesUnstored)
 			if err != nil {
 				return nil, 0, err
 			}
@@ -117,6 +118,9 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 					isOmitted[run.start+index] = slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
 						step := findOwnStep(published, member, sample.Timestamp)
 						return points[step] && step > member.Since && (member.Until == 0 || step <= member.Until)
+					}) || slices.ContainsFunc(restored, func(steps StepRange) bool {
+						step, isFound := steps.findStep(sample.Timestamp)
+						return isFound && points[step]
 					})
 					if !isOmitted[run.start+index] && slices.ContainsFunc(rules, func(member *ruleset.Rule) bool { return sample.Timestamp%member.StepInterval == 0 }) {
 						importedSteps[importedStep{rules[0].Name, sample.Timestamp}] = true
@@ -155,7 +159,8 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 // haveRulesRun reports whether any rule may have a step near the times of runs. It spares older history the reads of each name.
 func (s *Service) haveRulesRun(ctx context.Context, published topology.Published, runs []importedRun) (bool, error) {
 	selection := selectTimes(runs)
-	if len(runs) == 0 || selection.MaxTime >= published.GetSettledTime()-ruleset.MaxBacklog { // Unstored steps need no marker.
+	// Unstored and restored steps have no marker.
+	if len(runs) == 0 || selection.MaxTime >= published.GetSettledTime()-ruleset.MaxBacklog || len(*s.restoredSteps.getValue()) > 0 {
 		return len(runs) > 0, nil
 	}
 	selection.Tenant, selection.Limit, selection.MinTime = s.Config.Tenant, 1, ruleset.MinTime
@@ -172,14 +177,18 @@ func findOwnStep(published topology.Published, member *ruleset.Rule, time int64)
 	return cell.AlignDown(time, member.StepInterval)
 }
 
-// readOwnPoints returns, by the text of their labels, the times near runs at which rules, of one ruleOutput, have written a value.
-func (s *Service) readOwnPoints(ctx context.Context, published topology.Published, set *ruleset.Set, rules []*ruleset.Rule, runs []importedRun, includesUnstored bool) (map[string]map[int64]bool, error) {
+// readOwnPoints returns, by the text of their labels, the times near runs at which rules, of one ruleOutput, have written a value,
+// or those of a backup at the restored steps.
+func (s *Service) readOwnPoints(ctx context.Context, published topology.Published, set *ruleset.Set, rules []*ruleset.Rule, restored []StepRange, runs []importedRun, includesUnstored bool) (map[string]map[int64]bool, error) {
 	selection := selectRuns(runs)
 	maxInterval := slices.MaxFunc(rules, func(a, b *ruleset.Rule) int { return cmp.Compare(a.StepInterval, b.StepInterval) }).StepInterval
 	selection.Tenant, selection.MaxTime = s.Config.Tenant, min(min(selection.MaxTime, published.Watermark)+maxInterval, published.Watermark)
 	oldestTime, since, markerMetric, markerKeys := selection.MinTime, int64(math.MaxInt64), ruleeval.EvaluatedMetric, []string(nil)
 	for _, member := range rules {
 		selection.MinTime, since, markerKeys = min(selection.MinTime, findOwnStep(published, member, oldestTime)), min(since, member.Since), append(markerKeys, member.RuleID)
+	}
+	for _, steps := range restored {
+		selection.MinTime, since = min(selection.MinTime, cell.AlignDown(oldestTime, steps.Interval)), min(since, steps.After)
 	}
 	if rules[0].IsRecording {
 		markerMetric, markerKeys = BoundaryMetric, []string{rules[0].Name}
@@ -201,7 +210,7 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 		markers = slices.Delete(markers, index, index+1)
 	}
 	var stored, unstored []summary.Series
-	if err == nil && len(markers) > 0 {
+	if err == nil && len(markers)+len(restored) > 0 {
 		stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	}
 	if err == nil && includesUnstored {
@@ -227,10 +236,14 @@ func (s *Service) readOwnPoints(ctx context.Context, published topology.Publishe
 	addPoints(unstored, func(int64) bool { return true })
 	addPoints(stored, func(time int64) bool {
 		_, isImported := slices.BinarySearch(importedTimes, time)
-		return !isImported && slices.ContainsFunc(markers, func(marker summary.Series) bool {
+		isRestored := slices.ContainsFunc(restored, func(steps StepRange) bool {
+			step, isFound := steps.findStep(time)
+			return isFound && step == time
+		})
+		return !isImported && (isRestored || slices.ContainsFunc(markers, func(marker summary.Series) bool {
 			count, _ := slices.BinarySearch(marker.Timestamps, time+1)
 			return count > 0 && time-marker.Timestamps[count-1] <= maxStoreRange
-		})
+		}))
 	})
 	return own, err
 }

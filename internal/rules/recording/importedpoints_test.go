@@ -95,3 +95,27 @@ func TestImportDoesNotTakeEarlierImportedSamplesForThoseOfTheRules(t *testing.T)
 		require.Equal(t, len(test.laterSteps), countKeptSamples(test.laterSteps...), name)
 	}
 }
+
+// The rule never records host b, whose samples an import has saved at its steps. The second restore is of a backup of the first.
+func TestImportOmitsTheStepsOfRestoredPoints(t *testing.T) {
+	const ruleFile = `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`
+	for _, hasImport := range []bool{false, true} {
+		node := startNode(rulestest.NewFixture(t, ruleFile))
+		node.WriteSteps(0, 100)
+		listKept := func(instance string, timestamp int64) []ingest.Sample {
+			kept, _, err := node.OmitRecordedSamples(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "r", "instance", instance), Timestamp: timestamp}}, ImportComparison{})
+			require.NoError(t, err)
+			return kept
+		}
+		if hasImport {
+			node.AppendWithFlags(listKept("b", startTime+4*pane)[0].Labels, startTime+4*pane, 1, store.BypassLateness|store.Imported)
+		}
+		for _, watermark := range []int64{startTime + 100*pane, startTime + 2*ruleset.MaxBacklog} {
+			node = node.restoreBackup(ruleFile, startTime+100*pane)
+			node.Publish(watermark)
+			require.Empty(t, listKept("a", startTime+8*pane+7000))
+			require.Len(t, listKept("a", startTime-pane+7000), 1)
+			require.Len(t, listKept("b", startTime+4*pane+7000), 1)
+		}
+	}
+}

@@ -159,6 +159,9 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 	if err == nil {
 		err = s.raiseImportedTimes(ctx, published, restore.Source.ImportedTimes)
 	}
+	if err == nil {
+		err = s.addRestoredSteps(ctx, restore.Source.Steps)
+	}
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ type Service struct {
 	inputAges                  document[metadata.RuleInputAges]
 	importedTimes              document[importedTimes]
 	awaitedBackup              document[awaitedBackup]
+	restoredSteps              document[RecordedSteps]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -83,6 +84,7 @@ func New(env *ruleeval.Environment) *Service {
 		inputAges:      document[metadata.RuleInputAges]{cluster: env.SharedCluster, key: metadata.RuleInputAgesKey},
 		importedTimes:  document[importedTimes]{cluster: config.Cluster, key: importedTimesKey},
 		awaitedBackup:  document[awaitedBackup]{cluster: env.SharedCluster, key: awaitedBackupKey},
+		restoredSteps:  document[RecordedSteps]{cluster: config.Cluster, key: restoredStepsKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
