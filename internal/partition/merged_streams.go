@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/partition/delta"
 	"panedb/internal/store"
+	"panedb/internal/store/sparse"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -36,7 +37,16 @@ func (t MergeTag) getHash() uint32 { return uint32(t) }
 func (t MergeTag) getAge() int64   { return int64(t >> 32) }
 
 // senderStreams holds the ownerships within each sender, which is 0 outside a pair. Their fingerprints are the hashes of MergeTags.
-type senderStreams map[SenderID]*instrumentTable
+type senderStreams struct {
+	tables map[SenderID]*instrumentTable
+	// senderCounts has, for each series, the number of tables with its ownerships, apart from that of the sender 0, up to maxStreamSenders.
+	senderCounts sparse.Table[[senderCountPageLength]uint8]
+}
+
+// maxStreamSenders of a series have ownerships from topology.ClusterVersion8 on. A client chooses the replica labels, and no limit of series counts them.
+const maxStreamSenders = 8
+
+const senderCountPageLength = 64
 
 // refuseStreamCollisions follows instrumentTable.refuseCollisions.
 func (r *Replica) refuseStreamCollisions(scratch *applyScratch) {
@@ -48,8 +58,39 @@ func (r *Replica) refuseStreamCollisions(scratch *applyScratch) {
 	for index, tag := range write.mergeTags {
 		id, timestamp := write.references[index], write.timestamps[index]
 		isChecked := tag != 0 && write.getDeltaTag(index) == 0 && outcomes[index] == store.Saved && id != store.NoSeries && timestamp >= oldestTime
-		if isChecked && !r.senderStreams.getOrCreateTable(write.getSender(index)).admitMergedSample(&check, index) {
+		if isChecked && !r.senderStreams.admitSample(&check, index) {
 			outcomes[index] = collided
+		}
+	}
+}
+
+func (s *senderStreams) admitSample(check *streamCheck, index int) bool {
+	id, sender := check.write.references[index], check.write.getSender(index)
+	if table := s.tables[sender]; sender != 0 && (table == nil || len(table.getOwnerships(id)) == 0) {
+		if check.write.mergeTags[index] == EndingTag || !s.countSender(id) && check.samples != nil {
+			return true
+		}
+	}
+	return s.getOrCreateTable(sender).admitMergedSample(check, index)
+}
+
+// countSender reports false if the series has maxStreamSenders already.
+func (s *senderStreams) countSender(id store.SeriesID) bool {
+	count := &s.senderCounts.GetOrCreate(id / senderCountPageLength)[id%senderCountPageLength]
+	if *count == maxStreamSenders {
+		return false
+	}
+	*count++
+	return true
+}
+
+func (s *senderStreams) recountSenders() {
+	s.senderCounts.Clear()
+	for sender, table := range s.tables {
+		for id := range table.iterateSeries {
+			if sender != 0 {
+				s.countSender(id)
+			}
 		}
 	}
 }
@@ -166,36 +207,37 @@ func (t *instrumentTable) admitMergedSample(check *streamCheck, index int) bool 
 }
 
 func (s *senderStreams) getOrCreateTable(sender SenderID) *instrumentTable {
-	if *s == nil {
-		*s = senderStreams{}
+	if s.tables == nil {
+		s.tables = map[SenderID]*instrumentTable{}
 	}
-	if (*s)[sender] == nil {
-		(*s)[sender] = new(instrumentTable)
+	if s.tables[sender] == nil {
+		s.tables[sender] = new(instrumentTable)
 	}
-	return (*s)[sender]
+	return s.tables[sender]
 }
 
 func (s *senderStreams) expireOwnerships(oldestTime int64) {
-	maps.DeleteFunc(*s, func(_ SenderID, table *instrumentTable) bool {
+	maps.DeleteFunc(s.tables, func(_ SenderID, table *instrumentTable) bool {
 		table.expireOwnerships(oldestTime, func(store.SeriesID, ownership) bool { return false })
 		return table.isEmpty()
 	})
+	s.recountSenders()
 }
 
 func (s *senderStreams) getSizeBytes() (sizeBytes int) {
-	for _, table := range *s {
+	for _, table := range s.tables {
 		sizeBytes += table.getSizeBytes()
 	}
 	return sizeBytes
 }
 
-func (s *senderStreams) isEmpty() bool { return len(*s) == 0 }
+func (s *senderStreams) isEmpty() bool { return len(s.tables) == 0 }
 
 // encode appends: count (sender:4 instrumentTable)*, by sender.
 func (s *senderStreams) encode(encoder *wire.Encoder) {
-	wire.EncodeList(encoder, slices.Sorted(maps.Keys(*s)), func(encoder *wire.Encoder, sender SenderID) {
+	wire.EncodeList(encoder, slices.Sorted(maps.Keys(s.tables)), func(encoder *wire.Encoder, sender SenderID) {
 		encoder.Uint32(sender)
-		(*s)[sender].encode(encoder)
+		s.tables[sender].encode(encoder)
 	})
 }
 
@@ -203,4 +245,5 @@ func (s *senderStreams) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		s.getOrCreateTable(decoder.Uint32()).decode(decoder)
 	}
+	s.recountSenders()
 }

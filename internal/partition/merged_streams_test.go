@@ -40,3 +40,21 @@ func TestStreamOfASenderSurvivesARestartAndExpires(t *testing.T) {
 	p.advanceWatermark(2*topology.LookbackDelta + topology.MaxLateness)
 	require.Zero(t, p.local.set.instrumentMemory.GetUsedBytes())
 }
+
+func TestSeriesHasOwnershipsOfABoundedNumberOfSenders(t *testing.T) {
+	p := newVersion8PairTest(t)
+	sendSample := func(sender SenderID, offset int64, hash uint32) *WriteResult {
+		samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
+		samples.Senders, samples.MergeTags, samples.MergesStreams = []SenderID{sender}, []MergeTag{NewMergeTag(hash, 60_000)}, true
+		result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+		return cmp.Or(result, new(WriteResult))
+	}
+	for sender := range SenderID(100) {
+		require.Empty(t, sendSample(1+sender, 0, 7).Refused)
+		if sender%30 == 5 {
+			p.restart()
+		}
+	}
+	require.EqualValues(t, maxStreamSenders*ownershipPageBytes, p.local.set.instrumentMemory.GetUsedBytes())
+	require.Equal(t, 1, sendSample(1, 1000, 8).Collision.Total)
+}
