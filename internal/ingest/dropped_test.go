@@ -31,7 +31,7 @@ func TestDroppedExemplarsAndStartTimestampsAreReported(t *testing.T) {
 		Histograms: []writev2.Histogram{{Count: &writev2.Histogram_CountInt{}, Timestamp: testNow + 2, StartTimestamp: 1}},
 	}}})
 	reply = sendRequest(node.service.ServeRemoteWrite, snappy.Encode(nil, body), "Content-Type", protobufMediaType+";proto="+remoteWrite2Message)
-	requireReply(t, reply, http.StatusNoContent, 2, 1)
+	requireReply(t, reply, http.StatusBadRequest, 2, 1, "exemplars-not-stored", "saved: 3")
 	requireDropped(reply, "1", "2")
 
 	reply = sendRequest(node.service.ServeTextImport, []byte("c 1 # {trace_id=\"1\"} 1\nd 1\n# EOF\n"), "Content-Type", openMetricsMediaType)

@@ -64,9 +64,14 @@ type writeOutcome struct {
 	relabelDroppedCount int
 	refusals            batch.Refusals
 	dropped             batch.DroppedCounts
+	// exemplarErr is set if the protocol forbids a success beside dropped exemplars.
+	exemplarErr error
 	// err is set if the request failed as a whole.
 	err error
 }
+
+// ErrExemplarsNotStored is the partial write that remote write 2.0 requires. Its senders count only the exemplars as failed.
+var ErrExemplarsNotStored = errid.Define("exemplars-not-stored", errid.Invalid)
 
 // ServeRemoteWrite handles Prometheus remote write 1.0 and 2.0.
 func (s *Service) ServeRemoteWrite(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -179,6 +184,9 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	if outcome.err == nil {
 		outcome.dropped, outcome.relabelDroppedCount = request.batch.Dropped, request.droppedCount
 	}
+	if count := outcome.dropped.Exemplars; count > 0 && selected.protocol == protocolRemoteWrite2 {
+		outcome.exemplarErr = ErrExemplarsNotStored.Errorf("%d exemplars are refused, since none are stored; their samples are saved, so turn off send_exemplars", count)
+	}
 	return outcome
 }
 
@@ -287,7 +295,7 @@ func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int,
 }
 
 func writePlainReply(writer http.ResponseWriter, outcome *writeOutcome) {
-	err := cmp.Or(outcome.err, outcome.refusals.Err())
+	err := cmp.Or(outcome.err, outcome.refusals.Err(), outcome.exemplarErr)
 	if err == nil {
 		writeHeaders(writer, outcome, http.StatusNoContent, "")
 		return
