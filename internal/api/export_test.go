@@ -76,6 +76,17 @@ func TestRemoteReadFindsTheSeriesThatItsClientHasWritten(t *testing.T) {
 	}
 }
 
+func TestRemoteReadOfOnlyAReplicaLabelSelectsNoOtherSeries(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
+	for _, replica := range []string{"", "a"} {
+		cluster.Append(labels.FromStrings("__name__", "load", "prometheus_replica", replica).WithoutEmpty(), exportTime, 1)
+	}
+	cluster.Publish(exportTime)
+	response := readSamples(t, newExportServer(cluster.Engines[0]), newReadQuery("prometheus_replica", "a"), newReadQuery("prometheus_replica", "b", "job", ""))
+	require.Len(t, response.Results[0].Timeseries, 1)
+	require.Empty(t, response.Results[1].Timeseries)
+}
+
 // publishingEngine calls afterOpen after each OpenExport.
 type publishingEngine struct {
 	Engine

@@ -34,11 +34,7 @@ func (x exportEndpoints) serveRemoteRead(ctx context.Context, e exchange) error 
 	if err != nil {
 		return err
 	}
-	texts := make([]string, len(request.Queries))
-	for index, current := range request.Queries {
-		texts[index] = formatMatchers(current.Matchers, x.getReplicaLabels())
-	}
-	selectors, err := x.engine.ParseSelectors("matchers", texts)
+	selectors, err := x.parseReadSelectors(request.Queries)
 	if err != nil {
 		return err
 	}
@@ -94,6 +90,25 @@ func decodeReadRequest(e exchange) (request prompb.ReadRequest, err error) {
 		return request, ErrInvalidParameter.Errorf("the body is not a prometheus.ReadRequest in snappy: %w", err)
 	}
 	return request, nil
+}
+
+// parseReadSelectors keeps the equalities on replica labels exact where the other matchers are no selector. Its user has then written one.
+func (x exportEndpoints) parseReadSelectors(queries []*prompb.Query) ([][]*labels.Matcher, error) {
+	texts := make([]string, len(queries))
+	for index, current := range queries {
+		texts[index] = formatMatchers(current.Matchers, x.getReplicaLabels())
+	}
+	selectors, err := x.engine.ParseSelectors("matchers", texts)
+	hasChanged := false
+	for index, matchers := range selectors {
+		if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") }) {
+			texts[index], hasChanged = formatMatchers(queries[index].Matchers, nil), true
+		}
+	}
+	if !hasChanged {
+		return selectors, err
+	}
+	return x.engine.ParseSelectors("matchers", texts)
 }
 
 // formatMatchers returns a selector, so that the limits of a query apply to its patterns. Prometheus adds an
