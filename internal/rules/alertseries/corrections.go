@@ -124,15 +124,41 @@ func findLastCorrection(timestamps []int64, index int) int {
 	return index
 }
 
-// ApplyCorrections returns the samples that queries see. It modifies no slice of stored.
-func ApplyCorrections(stored summary.Series) summary.Series {
-	if !nameMatcher.Matches(stored.Labels.Get(model.MetricNameLabel)) {
-		return stored
+// ApplyCorrections replaces each of stored, whose slices it does not modify, by the samples that queries see. A client's
+// samples can be a millisecond apart too, so only those of a step with ruleeval.CorrectedMetric are corrections.
+func ApplyCorrections(ctx context.Context, env *ruleeval.Environment, published topology.Published, stored []summary.Series) error {
+	var indexes []int
+	times := inputs.EmptyRange
+	for index, series := range stored {
+		if !nameMatcher.Matches(series.Labels.Get(model.MetricNameLabel)) {
+			continue
+		}
+		for position := 1; position < len(series.Timestamps); position++ {
+			if time := series.Timestamps[position-1]; series.Timestamps[position] == time+1 {
+				indexes, times = append(indexes, index), times.Unite(inputs.TimeRange{MinTime: time, MaxTime: series.Timestamps[len(series.Timestamps)-1]})
+				break
+			}
+		}
 	}
-	corrected := summary.Series{Labels: stored.Labels}
-	for first, last := 0, 0; first < len(stored.Timestamps); first = last + 1 {
-		last = findLastCorrection(stored.Timestamps, first)
-		ruleeval.AppendSample(&corrected, stored.Timestamps[first], stored.Values[last], ruleeval.GetHistogram(stored, last))
+	if len(indexes) == 0 {
+		return nil
 	}
-	return corrected
+	markers, err := ReadMarkers(ctx, env, published, ruleeval.CorrectedMetric, ruleset.TimeRange{After: times.MinTime - 1, Through: times.MaxTime})
+	isCorrected := map[int64]bool{}
+	for _, marker := range markers {
+		for _, time := range marker.Timestamps {
+			isCorrected[time] = true
+		}
+	}
+	for _, index := range indexes {
+		series, corrected := stored[index], summary.Series{Labels: stored[index].Labels}
+		for first, last := 0, 0; first < len(series.Timestamps); first = last + 1 {
+			if last = first; isCorrected[series.Timestamps[first]] {
+				last = findLastCorrection(series.Timestamps, first)
+			}
+			ruleeval.AppendSample(&corrected, series.Timestamps[first], series.Values[last], ruleeval.GetHistogram(series, last))
+		}
+		stored[index] = corrected
+	}
+	return err
 }

@@ -37,10 +37,11 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 	after, through := max(selection.MinTime, ruleset.MinTime)-1, min(selection.MaxTime, published.Watermark)
 	selection.MinTime, selection.MaxTime = after-ruleset.MaxCorrectionDelay, through+ruleset.MaxCorrectionDelay
 	stored, err := v.Views.ReadSamples(ctx, published, selection)
-	corrected := make([]summary.Series, len(stored))
-	for i := range stored {
-		corrected[i] = alertseries.ApplyCorrections(stored[i])
+	if err != nil {
+		return nil, err
 	}
+	corrected := slices.Clone(stored)
+	err = alertseries.ApplyCorrections(ctx, v.Environment, published, corrected)
 	return ruleeval.SliceSeries(corrected, after, through), err
 }
 
