@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var httpClient = &http.Client{Timeout: Timeout}
+var httpClient = &http.Client{Timeout: Timeout, Transport: TenantTransport{}}
 
 // Reply is an HTTP response with its body read.
 type Reply struct {

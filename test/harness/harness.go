@@ -100,6 +100,7 @@ func StartClusterOf(t testing.TB, executable string, nodeCount int, options map[
 // StartPrefixedCluster is StartClusterOf with a localcluster.Node.CommandPrefix.
 func StartPrefixedCluster(t testing.TB, executable string, commandPrefix []string, nodeCount int, options map[string]any) *localcluster.Cluster {
 	t.Helper()
+	options, ruleFiles := separateTenantRules(options)
 	cluster, err := localcluster.Configure(localcluster.Config{
 		Executable: executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
 	})
@@ -115,6 +116,7 @@ func StartPrefixedCluster(t testing.TB, executable string, commandPrefix []strin
 	}
 	require.NoError(t, cluster.Start())
 	WaitReady(t, cluster)
+	postRuleFiles(t, cluster, ruleFiles)
 	return cluster
 }
 

@@ -31,7 +31,7 @@ func runCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string
 }
 
 func newCommand(t *testing.T, nodeURL, token string, arguments ...string) *exec.Cmd {
-	arguments = append(arguments, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", token))
+	arguments = append(harness.AddTenantFlag(arguments), "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", token))
 	command := exec.CommandContext(t.Context(), harness.Executable, arguments...)
 	command.Env = append(os.Environ(), "TMPDIR="+filepath.Dir(t.TempDir()))
 	return command

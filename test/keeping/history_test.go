@@ -43,7 +43,7 @@ func writeBlock(t *testing.T, directory string, start, end int64) (path string) 
 }
 
 func newAdminClient(t *testing.T, cluster *localcluster.Cluster) v1.API {
-	transport := config.NewAuthorizationCredentialsRoundTripper("Bearer", config.NewInlineSecret(cluster.AdminToken), http.DefaultTransport)
+	transport := config.NewAuthorizationCredentialsRoundTripper("Bearer", config.NewInlineSecret(cluster.AdminToken), harness.TenantTransport{})
 	client, err := api.NewClient(api.Config{Address: cluster.URLs()[0], RoundTripper: transport})
 	require.NoError(t, err)
 	return v1.NewAPI(client)

@@ -44,6 +44,8 @@ type Options struct {
 type Cluster struct {
 	t   testing.TB
 	Map *topology.Map
+	// Tenant is that of Append and of the next NewConfig. It is tenant.Anonymous at first.
+	Tenant tenant.ID
 	// Stores has one store per partition, which its replicas share.
 	Stores []*store.Store
 	// These have one element per node; node i has the ID i+1.
@@ -84,7 +86,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		transport := rpctest.NewTransport(t)
 		transports, addresses = append(transports, transport), append(addresses, transport.Address())
 	}
-	c := &Cluster{t: t, Map: topology.NewStaticMap(addresses, cmp.Or(options.PartitionCount, 8), 2), Reference: NewReference()}
+	c := &Cluster{t: t, Tenant: tenant.Anonymous, Map: topology.NewStaticMap(addresses, cmp.Or(options.PartitionCount, 8), 2), Reference: NewReference()}
 	count := len(c.Map.Partitions)
 	c.Stores, c.storeDirectories, c.checkpoints = make([]*store.Store, count), make([]string, count), make([]checkpoint, count)
 	for index := range count {
@@ -122,7 +124,7 @@ func (c *Cluster) startNode(node int) {
 // the watermark.
 func (c *Cluster) NewConfig(node int) query.Config {
 	return query.Config{
-		Tenant:    tenant.Anonymous,
+		Tenant:    c.Tenant,
 		Epochs:    c,
 		Summaries: countingSummaries{c.Services[node], c},
 		Forwarder: countingForwarder{c.Services[node], c},
@@ -175,7 +177,7 @@ func (c *Cluster) Append(set labels.Labels, timestamp int64, value float64) stor
 
 // AppendWithFlags is Append with the flags of store.Store.Append.
 func (c *Cluster) AppendWithFlags(set labels.Labels, timestamp int64, value float64, flags store.Flags) store.Outcome {
-	partition, id := c.createSeries(set)
+	partition, id := c.CreateSeries(c.Tenant, set)
 	var outcome [1]store.Outcome
 	partition.Append(timestamp, []store.SeriesID{id}, []float64{value}, outcome[:], flags)
 	if outcome[0] == store.Saved {
@@ -186,7 +188,7 @@ func (c *Cluster) AppendWithFlags(set labels.Labels, timestamp int64, value floa
 
 // AppendHistogram is Append for a native histogram.
 func (c *Cluster) AppendHistogram(set labels.Labels, timestamp int64, value *histogram.FloatHistogram) store.Outcome {
-	partition, id := c.createSeries(set)
+	partition, id := c.CreateSeries(c.Tenant, set)
 	outcome := partition.AppendHistogram(id, timestamp, value.Copy(), 0)
 	if outcome == store.Saved {
 		c.Reference.Add(set, timestamp, 0, value.Copy())
@@ -194,9 +196,10 @@ func (c *Cluster) AppendHistogram(set labels.Labels, timestamp int64, value *his
 	return outcome
 }
 
-func (c *Cluster) createSeries(set labels.Labels) (*store.Store, store.SeriesID) {
+// CreateSeries returns the store of a series and its ID there.
+func (c *Cluster) CreateSeries(owner tenant.ID, set labels.Labels) (*store.Store, store.SeriesID) {
 	partition := c.Stores[c.Map.PartitionOfLabels(set)]
-	return partition, partition.CreateSeries(serieskey.Append(nil, set))
+	return partition, partition.CreateSeries(owner.AppendLabel(serieskey.Append(nil, set)))
 }
 
 // OpenEpoch applies the barriers of the next epoch. No owner learns of it, as when

@@ -34,6 +34,8 @@ type BackupState struct {
 	Deletions     []Deletion    `json:"deletions,omitempty"`
 	DeletedPoints []SampleRange `json:"deletedPoints,omitempty"`
 	Steps         RecordedSteps `json:"steps,omitempty"`
+	// DeletionResults holds the applied deletions whose clients have had no 204 yet.
+	DeletionResults []DeletionResult `json:"deletionResults,omitempty"`
 	// ImportedTimes is the document importedTimesKey.
 	ImportedTimes map[string]int64 `json:"importedTimes,omitempty"`
 }
@@ -69,7 +71,7 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 		} else if err == nil && maps.Equal(getSets(), sets) {
 			for service, set := range sets {
 				if id := service.Config.Tenant; err == nil {
-					states[id], err = service.describeEpoch(ctx, published, set, deletions.listPending(id))
+					states[id], err = service.describeEpoch(ctx, published, set, deletions)
 				}
 			}
 			return published, states, err
@@ -80,12 +82,13 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 	}
 }
 
-func (s *Service) describeEpoch(ctx context.Context, published topology.Published, set *ruleset.Set, deletions []Deletion) (BackupState, error) {
-	state := BackupState{Namespaces: set.Namespaces, Deletions: deletions, ImportedTimes: *s.importedTimes.getValue()}
+func (s *Service) describeEpoch(ctx context.Context, published topology.Published, set *ruleset.Set, deletions *deletionState) (BackupState, error) {
+	state := BackupState{Namespaces: set.Namespaces, ImportedTimes: *s.importedTimes.getValue()}
+	state.Deletions, state.DeletionResults = deletions.listPending(s.Config.Tenant), deletions.listResults(s.Config.Tenant, s.getNow())
 	if published.Watermark == 0 || len(set.Recordings) == 0 {
 		return state, nil
 	}
-	for _, pending := range deletions {
+	for _, pending := range state.Deletions {
 		reach, err := s.findReach(ctx, published, pending)
 		if err != nil {
 			return state, err

@@ -14,7 +14,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 )
 
 func TestUnstoredPointsThatDoNotFitAreVisitedInParts(t *testing.T) {
@@ -118,7 +117,7 @@ func TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion(t *testing.T
 	node.WriteSteps(13, 90)
 	require.Empty(t, node.deletions.getValue().Pending)
 	stored, err := node.Config.Summaries.ReadSamples(t.Context(), node.Epoch(), summary.Selection{
-		Tenant:      tenant.Anonymous,
+		Tenant:      node.Tenant,
 		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", "r|window|reader|accumulated|unrelated")}}, MinTime: startTime + 5*pane, MaxTime: startTime + 12*pane,
 	})
 	require.NoError(t, err)

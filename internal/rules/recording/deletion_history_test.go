@@ -22,6 +22,7 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -56,107 +57,187 @@ func (n *testNode) tryWhileCutOff(selector string) {
 }
 
 type acknowledgedSample struct {
+	tenant tenant.ID
 	labels labels.Labels
 	time   int64
-	// selectors holds the deletions whose first attempt has followed its last acknowledgment, and that have no 204 yet.
-	selectors []string
-	isDeleted bool
+	// calls holds the deletions whose first attempt has followed its last acknowledgment, and that have no 204 yet.
+	calls []historyCall
+	// isUncertain is set if a deletion has had its 204 that need not have selected it.
+	isDeleted, isUncertain bool
+}
+
+// historyCall is equal for a deletion and its repetitions.
+type historyCall struct {
+	tenant   tenant.ID
+	selector string
+}
+
+type runningCall struct {
+	// nodeIndex is the node of the first attempt.
+	nodeIndex   int
+	isCommitted bool
+	// maxCertainTime is the end that the repetition of a call on a cut-off node implies.
+	maxCertainTime int64
 }
 
 // deletionHistory applies random events to two nodes, and to a list of the acknowledged samples.
 type deletionHistory struct {
 	*rulestest.Fixture
 	random  *rand.Rand
-	nodes   [2]*testNode
+	nodes   map[tenant.ID][2]*testNode
 	samples []*acknowledgedSample
-	// callers holds, for each deletion without a 204, the index of the node of its first attempt.
-	callers map[string]int
+	// calls holds the deletions without a 204.
+	calls map[historyCall]*runningCall
 	// remainingFaults keeps the partitions within their limit of savepoints.
 	remainingFaults int
 }
 
-var historySelectors = []string{`{instance="0"}`, `load{instance="1"}`, `{instance=~"[1-4]"}`, "other", `other{instance="5"}`, "r"}
+var (
+	historySelectors = []string{`{instance="0"}`, `load{instance="1"}`, `{instance=~"[1-4]"}`, "other", `other{instance="5"}`, "r"}
+	historyTenants   = []tenant.ID{tenant.Anonymous, tenant.MustParse("blue")}
+)
+
+// startCluster replaces the nodes and their stores by empty ones.
+func (h *deletionHistory) startCluster(t testing.TB, clock int64) {
+	f, nodes := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`), map[tenant.ID][2]*testNode{}
+	f.DownPartitions = map[topology.PartitionID]bool{}
+	f.Clock.Store(clock)
+	for _, f.Tenant = range historyTenants {
+		nodes[f.Tenant] = [2]*testNode{startNode(f), startNode(f)}
+		for index, node := range nodes[f.Tenant] {
+			node.GetTenantService = func(id tenant.ID) *Service { return nodes[id][index].Service }
+		}
+	}
+	h.Fixture, h.nodes, h.remainingFaults = f, nodes, 4
+}
+
+func (h *deletionHistory) drawTenant() tenant.ID {
+	return historyTenants[h.random.IntN(len(historyTenants))]
+}
 
 func (h *deletionHistory) sendSample(sample *acknowledgedSample) (isAcknowledged bool) {
+	h.Tenant = sample.tenant
 	outcome := h.SendSample(sample.labels, sample.time, 1)
 	if isAcknowledged = outcome == store.Saved || outcome == store.Duplicate; isAcknowledged {
-		sample.selectors, sample.isDeleted = nil, false
+		sample.calls, sample.isDeleted, sample.isUncertain = nil, false, false
 	}
 	return isAcknowledged
 }
 
 // sendSamples sends new ones, which are up to 3 minutes late or 1 minute early, and earlier ones again.
 func (h *deletionHistory) sendSamples() {
-	for range h.random.IntN(6) {
+	for range h.random.IntN(12) {
 		set := labels.FromStrings("__name__", []string{"load", "other", "r"}[h.random.IntN(3)], "instance", strconv.Itoa(h.random.IntN(6)), "source", "client")
-		added := &acknowledgedSample{labels: set, time: h.Clock.Load()/1000*1000 - 1000*(h.random.Int64N(240)-60) + int64(len(h.samples))%999 + 1}
-		if h.sendSample(added) {
+		added := &acknowledgedSample{tenant: h.drawTenant(), labels: set, time: h.Clock.Load()/1000*1000 - 1000*(h.random.Int64N(240)-60) + int64(len(h.samples))%999 + 1}
+		if !slices.ContainsFunc(h.samples, func(other *acknowledgedSample) bool { return other.time == added.time }) && h.sendSample(added) {
 			h.samples = append(h.samples, added)
 		}
 		if len(h.samples) > 0 && h.random.IntN(3) == 0 {
-			h.sendSample(h.samples[len(h.samples)-1-h.random.IntN(min(len(h.samples), 40))])
+			h.sendSample(h.samples[len(h.samples)-1-h.random.IntN(min(len(h.samples), 80))])
 		}
 	}
 }
 
-func (h *deletionHistory) callDeletion(selector string, nodeIndex int, hasQuorum bool) {
-	if _, isRepeated := h.callers[selector]; !isRepeated {
-		matcherSets, _ := compiler.Parser().ParseMetricSelectors([]string{selector})
-		for _, sample := range h.samples {
-			if ruleset.MatchesAny(matcherSets, sample.labels.Get) {
-				sample.selectors = append(sample.selectors, selector)
-			}
-		}
-		h.callers[selector] = nodeIndex
-	}
-	if !hasQuorum {
-		h.nodes[nodeIndex].tryWithoutQuorum(selector)
-		return
-	}
-	err := h.nodes[nodeIndex].tryDeletion(selector, math.MinInt64, math.MaxInt64, h.random.IntN(30) == 0)
-	if err != nil {
-		require.ErrorIs(h.T, err, ErrDeletionPending)
-		return
-	}
-	delete(h.callers, selector)
+// beginCall precedes the first attempt of a deletion.
+func (h *deletionHistory) beginCall(call historyCall, nodeIndex int) {
+	matcherSets, _ := compiler.Parser().ParseMetricSelectors([]string{call.selector})
 	for _, sample := range h.samples {
-		sample.isDeleted = sample.isDeleted || slices.Contains(sample.selectors, selector)
-		sample.selectors = slices.DeleteFunc(sample.selectors, func(other string) bool { return other == selector })
+		if sample.tenant == call.tenant && ruleset.MatchesAny(matcherSets, sample.labels.Get) {
+			sample.calls = append(sample.calls, call)
+		}
+	}
+	h.calls[call] = &runningCall{nodeIndex: nodeIndex, maxCertainTime: math.MaxInt64}
+}
+
+func (h *deletionHistory) callDeletion(call historyCall, nodeIndex int) {
+	running := h.calls[call]
+	if err := h.nodes[call.tenant][nodeIndex].tryDeletion(call.selector, math.MinInt64, math.MaxInt64, h.random.IntN(30) == 0); err != nil {
+		require.ErrorIs(h.T, err, ErrDeletionPending)
+		running.isCommitted = true
+		return
+	}
+	h.endCall(call, func(sample *acknowledgedSample) {
+		isCertain := sample.time <= running.maxCertainTime
+		sample.isDeleted, sample.isUncertain = sample.isDeleted || isCertain, sample.isUncertain || !isCertain
+	})
+}
+
+func (h *deletionHistory) endCall(call historyCall, visitSelected func(*acknowledgedSample)) {
+	delete(h.calls, call)
+	for _, sample := range h.samples {
+		if index := slices.Index(sample.calls, call); index >= 0 {
+			sample.calls = slices.Delete(sample.calls, index, index+1)
+			visitSelected(sample)
+		}
 	}
 }
 
 func (h *deletionHistory) verifySamples(step int) {
 	for _, sample := range h.samples {
-		if sample.isDeleted || len(sample.selectors) == 0 {
-			require.Equal(h.T, !sample.isDeleted, h.HasSample(sample.labels, sample.time), "%s at %d, in step %d", sample.labels, sample.time-startTime, step)
+		if h.Tenant = sample.tenant; sample.isDeleted || len(sample.calls) == 0 && !sample.isUncertain {
+			require.Equal(h.T, !sample.isDeleted, h.HasSample(sample.labels, sample.time), "%s of %s at %d, in step %d", sample.labels, sample.tenant, sample.time-startTime, step)
 		}
 	}
 }
 
 // startDeletion makes the first attempt of one, possibly with a fault.
-func (h *deletionHistory) startDeletion(selector string) {
-	nodeIndex, partition, fault := h.random.IntN(2), h.random.IntN(len(h.Stores)), h.random.IntN(5)
-	if len(h.DownPartitions) > 0 || fault < 4 {
+func (h *deletionHistory) startDeletion(call historyCall) {
+	nodeIndex, partition, fault := h.random.IntN(2), h.random.IntN(len(h.Stores)), h.random.IntN(7)
+	if len(h.DownPartitions) > 0 || fault < 5 {
 		if h.remainingFaults--; h.remainingFaults < 0 {
 			return
 		}
 	}
-	h.T.Log("deletion", selector, "with fault", fault, "of partition", partition, "at", h.Clock.Load()-startTime)
-	switch fault {
-	case 0, 1:
+	h.T.Log("deletion", call, "with fault", fault, "of partition", partition, "at", h.Clock.Load()-startTime)
+	h.beginCall(call, nodeIndex)
+	if fault < 2 {
 		h.DownPartitions[topology.PartitionID(partition)] = true
-		h.callDeletion(selector, nodeIndex, fault == 0)
-	case 2:
-		h.callDeletion(selector, nodeIndex, false)
+	}
+	switch node := h.nodes[call.tenant][nodeIndex]; fault {
+	case 1, 2:
+		node.tryWithoutQuorum(call.selector)
 	case 3:
 		// A forced recovery can undo a deletion that has got its 204.
-		isSafe, recoverPartition := len(h.callers) == 0, h.CheckpointPartition(partition)
-		if h.callDeletion(selector, nodeIndex, true); isSafe && len(h.callers) == 1 {
+		isSafe, recoverPartition := len(h.calls) == 1, h.CheckpointPartition(partition)
+		if h.callDeletion(call, nodeIndex); isSafe && len(h.calls) == 1 {
 			h.AdvanceLogClocks(selection.MinReplyDelay)
 			recoverPartition()
 		}
+	case 4:
+		h.calls[call].maxCertainTime = h.Clock.Load()
+		node.tryWhileCutOff(call.selector)
 	default:
-		h.callDeletion(selector, nodeIndex, true)
+		h.callDeletion(call, nodeIndex)
+	}
+}
+
+// restoreCluster continues with a new cluster that has restored a backup of this one. It knows no call that was not committed.
+func (h *deletionHistory) restoreCluster() {
+	h.T.Log("restore at", h.Clock.Load()-startTime)
+	sources, watermark := h.nodes, int64(0)
+	h.startCluster(h.T, h.Clock.Load())
+	for _, h.Tenant = range historyTenants {
+		watermark = sources[h.Tenant][0].restoreTenant(h.nodes[h.Tenant][0])
+	}
+	h.Publish(watermark)
+	for call, running := range h.calls {
+		if !running.isCommitted {
+			h.endCall(call, func(*acknowledgedSample) {})
+		}
+	}
+}
+
+func (h *deletionHistory) repeatDeletions() {
+	for _, id := range historyTenants {
+		for _, selector := range historySelectors {
+			if running := h.calls[historyCall{id, selector}]; running != nil && h.random.IntN(3) == 0 {
+				nodeIndex := running.nodeIndex
+				if len(h.nodes[id][nodeIndex].getFailedCalls().listCalls()) == 0 {
+					nodeIndex = h.random.IntN(2)
+				}
+				h.callDeletion(historyCall{id, selector}, nodeIndex)
+			}
+		}
 	}
 }
 
@@ -166,24 +247,23 @@ func (h *deletionHistory) runStep(startsDeletions bool) {
 		clear(h.DownPartitions)
 	}
 	h.sendSamples()
-	selector := historySelectors[h.random.IntN(len(historySelectors))]
-	if _, isRunning := h.callers[selector]; !isRunning && startsDeletions && h.random.IntN(6) == 0 {
-		h.startDeletion(selector)
+	call := historyCall{h.drawTenant(), historySelectors[h.random.IntN(len(historySelectors))]}
+	if h.calls[call] == nil && startsDeletions && h.random.IntN(5) == 0 {
+		h.startDeletion(call)
 		h.sendSamples()
 	}
-	for _, selector := range historySelectors {
-		if nodeIndex, isRunning := h.callers[selector]; isRunning && h.random.IntN(3) == 0 {
-			if len(h.nodes[nodeIndex].failedCalls.listCalls()) == 0 {
-				nodeIndex = h.random.IntN(2)
-			}
-			h.callDeletion(selector, nodeIndex, true)
-		}
-	}
+	h.repeatDeletions()
 	h.sendSamples()
 	if len(h.DownPartitions) == 0 { // The watermark and the rules wait for all partitions.
-		h.nodes[0].Advance(min(h.Clock.Load()/pane*pane-pane, h.Epoch().Watermark+2*pane))
+		watermark := min(h.Clock.Load()/pane*pane-pane, h.Epoch().Watermark+2*pane)
+		for _, id := range historyTenants {
+			h.nodes[id][0].Advance(watermark)
+		}
 	}
-	h.nodes[1].continueDeletions(h.T.Context(), h.GetPublished())
+	h.nodes[tenant.Anonymous][1].continueDeletions(h.T.Context(), h.GetPublished())
+	if len(h.DownPartitions) == 0 && h.random.IntN(40) == 0 {
+		h.restoreCluster()
+	}
 }
 
 // A sample that is acknowledged after the first reply of a deletion stays, and one from before its first attempt is gone after its 204.
@@ -193,12 +273,13 @@ func TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt(t *testing.T) {
 	for seed := range scaleSeedCount(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`)
-			f.DownPartitions = map[topology.PartitionID]bool{}
-			h := deletionHistory{Fixture: f, random: rand.New(rand.NewPCG(seed, 0)), nodes: [2]*testNode{startNode(f), startNode(f)}, callers: map[string]int{}, remainingFaults: 4}
-			h.nodes[0].Advance(startTime)
-			for step := 0; step < 70 || len(h.callers) > 0; step++ {
-				require.Less(t, step, 250, "unfinished deletions: %v", h.callers)
+			h := deletionHistory{random: rand.New(rand.NewPCG(seed, 0)), calls: map[historyCall]*runningCall{}}
+			h.startCluster(t, startTime)
+			for _, id := range historyTenants {
+				h.nodes[id][0].Advance(startTime)
+			}
+			for step := 0; step < 70 || len(h.calls) > 0; step++ {
+				require.Less(t, step, 250, "unfinished deletions: %v", h.calls)
 				h.runStep(step < 70)
 				h.verifySamples(step)
 			}

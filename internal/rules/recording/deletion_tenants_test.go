@@ -12,7 +12,14 @@ import (
 
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/tenanttest"
 )
+
+func TestDeletionsOfANamedTenant(t *testing.T) {
+	t.Parallel()
+	// The random histories have their own tenants, and the earlier release had none.
+	tenanttest.RunForNamedTenant(t, "Delet|Call|Repetition|ForcedRecovery|Expired", "PrecededTheirFirstAttempt|OfTheEarlierRelease")
+}
 
 // failingDeleter fails FinishDeletion while isFailing is set and the deletion is that of failingTenant.
 type failingDeleter struct {
@@ -36,7 +43,7 @@ func TestFailingDeletionBlocksNoOtherTenant(t *testing.T) {
 	for _, n := range []*testNode{node, other} {
 		n.Deleter = failingDeleter{n.Deleter, isFailing}
 		n.GetTenantService = func(id tenant.ID) *Service {
-			return map[tenant.ID]*Service{tenant.Anonymous: node.Service, failingTenant: other.Service}[id]
+			return map[tenant.ID]*Service{tenant.Anonymous: node.Service, f.Tenant: node.Service, failingTenant: other.Service}[id]
 		}
 	}
 	node.Write("load", "b", startTime, 10)
@@ -48,7 +55,7 @@ func TestFailingDeletionBlocksNoOtherTenant(t *testing.T) {
 	require.NoError(t, node.tryDeletion(`load{instance="b"}`, math.MinInt64, math.MaxInt64, true))
 	require.False(t, node.commitDeletion(`load{instance="c"}`))
 	node.WriteSteps(9, 60)
-	require.Empty(t, node.deletions.getValue().listPending(tenant.Anonymous))
+	require.Empty(t, node.deletions.getValue().listPending(f.Tenant))
 	require.Equal(t, []float64{1}, node.QueryAt("sum(load)", startTime+pane))
 	require.Equal(t, []float64{101}, node.QueryAt("r", startTime+pane))
 	require.Len(t, node.deletions.getValue().Pending, 1)

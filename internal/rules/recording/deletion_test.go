@@ -19,7 +19,6 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -268,7 +267,7 @@ func TestDeletedHostHasNoRecordedSeries(t *testing.T) {
 	last := node.writeUntilApplied()
 	for _, steps := range [][2]int64{{last + 1, last + 1}, {last + 2, 110}} {
 		node.WriteSteps(steps[0], steps[1])
-		instances, err := node.GetCatalog().ListLabelValues(t.Context(), node.Epoch(), "instance", summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher("r")}}, MaxTime: math.MaxInt64})
+		instances, err := node.GetCatalog().ListLabelValues(t.Context(), node.Epoch(), "instance", summary.Selection{Tenant: node.Tenant, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher("r")}}, MaxTime: math.MaxInt64})
 		require.NoError(t, err)
 		require.Equal(t, []string{"a"}, instances)
 	}

@@ -120,3 +120,31 @@ func TestImmediateCallDoesNotEndAnUnconfirmedDeletion(t *testing.T) {
 	require.NoError(t, target.ConfirmDeletion(t.Context(), target.deletions.getValue().Pending[0].ID))
 	require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
 }
+
+// The deletion has ended before the backup, or is still pending in it. The target has a watermark, so it keeps none pending.
+func TestRepetitionAfterARestoreIsNoNewDeletion(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		for _, isExpired := range []bool{false, true} {
+			source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, "groups: []"))
+			source.WriteSteps(0, 8)
+			require.False(t, source.commitDeletion("load"))
+			if isApplied {
+				source.writeUntilApplied()
+			}
+			published, state, err := source.OpenBackup(t.Context())
+			require.NoError(t, err)
+			target.Publish(published.Watermark)
+			if isExpired {
+				target.AdvanceLogClocks(resultLifetime)
+			}
+			set := labels.FromStrings("__name__", "load", "instance", "sender")
+			target.SendSample(set, published.Watermark, 1)
+			for _, isKept := range []bool{!isExpired, false} { // The second call follows a 204, which a second run of the restore does not undo.
+				_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, Source: state})
+				require.NoError(t, err)
+				require.True(t, target.commitDeletion("load"))
+				require.Equal(t, isKept, target.HasSample(set, published.Watermark))
+			}
+		}
+	}
+}

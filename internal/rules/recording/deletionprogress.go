@@ -95,7 +95,7 @@ func (s *Service) advanceDeletions(ctx context.Context, isSelected func(Deletion
 	if progress.epoch = published.Epoch; len(progress.begun)+len(progress.storable)+len(progress.due)+len(progress.applied) == 0 {
 		return false, cmp.Or(sendErr, err)
 	}
-	progress.keepsUnreported = s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion7
+	progress.keepsUnreported, progress.keepsRestored = s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion7, s.hasVersion8()
 	updateErr := s.deletions.updateValue(ctx, func(next *deletionState) error {
 		next.addProgress(progress, s.getNow())
 		return nil

@@ -34,8 +34,9 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 	// A repetition of an unreported deletion gets 204 without any command, so a partition that has lost it applies it again.
 	begun := slices.Clone(state.Pending)
 	for _, applied := range state.Unreported {
-		applied.IsDirect, applied.PendingFrom = true, math.MaxInt64
-		begun = append(begun, applied)
+		if applied.IsDirect, applied.PendingFrom = true, math.MaxInt64; !applied.IsRestored { // The time of its call says nothing about this cluster's logs.
+			begun = append(begun, applied)
+		}
 	}
 	slices.SortStableFunc(begun, func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
 	partialIDs, err := s.beginDeletions(ctx, begun)

@@ -83,7 +83,8 @@ type deletionState struct {
 	LastID  uint64     `json:"lastId"`
 	// Results holds, by Deletion.getKey, the clock at which deletions were applied that no call has reported yet.
 	Results map[string]int64 `json:"results,omitempty"`
-	// Unreported holds the deletions of Results, as far as maxPendingBytes allows, for repairDeletions. It needs topology.ClusterVersion7.
+	// Unreported holds the deletions of Results, as far as maxPendingBytes allows, for repairDeletions and backups.
+	// It needs topology.ClusterVersion7, and a restored one topology.ClusterVersion8.
 	Unreported []Deletion `json:"unreported,omitempty"`
 	// PartialEnds holds the Deletion.PartialEnd of those of Results that have one.
 	PartialEnds map[string]int64 `json:"partialEnds,omitempty"`
@@ -228,8 +229,8 @@ type deletionProgress struct {
 	begun, partial, storable, due, applied []uint64
 	// epoch shows the effects of all.
 	epoch topology.Epoch
-	// keepsUnreported allows deletionState.Unreported.
-	keepsUnreported bool
+	// keepsUnreported allows deletionState.Unreported, and keepsRestored the restored deletions in it.
+	keepsUnreported, keepsRestored bool
 }
 
 // addProgress moves no deletion back, since other nodes can have gone further.
@@ -256,7 +257,7 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		isApplied := slices.Contains(progress.applied, pending.ID)
 		if isApplied {
 			s.setPartialEnd(*pending)
-			if results[pending.getKey()] = now; progress.keepsUnreported && !pending.IsRestored {
+			if results[pending.getKey()] = now; progress.keepsUnreported && (!pending.IsRestored || progress.keepsRestored) {
 				unreported = append(unreported, *pending)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/rules/alerting"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/tenant"
 )
 
 const pane, startTime = rulestest.Pane, rulestest.StartTime
@@ -26,6 +27,7 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	node := f.NewNode(directory, patterns...)
 	recordings := New(node.Environment)
 	recordings.Deleter = rulestest.StoreDeleter{Fixture: f}
+	recordings.GetTenantService = func(tenant.ID) *Service { return recordings }
 	alerts, err := alerting.New(node.Environment, alerting.Config{
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 	})

@@ -137,6 +137,9 @@ func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted 
 			return nil
 		})
 	}
+	if err == nil {
+		err = s.restoreResults(ctx, restore)
+	}
 	if err == nil && s.hasVersion3() {
 		err = s.acquireLease(ctx, restore)
 	}

@@ -10,13 +10,20 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
-	"panedb/internal/tenant"
 )
 
 // restoreBackup does what package backup does for a backup of n, and returns the node of a new cluster.
 func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
-	ctx, target := n.T.Context(), startNode(rulestest.NewFixture(n.T, ruleFile))
+	target := startNode(rulestest.NewFixture(n.T, ruleFile))
 	target.Clock.Store(clock)
+	target.Publish(n.restoreTenant(target))
+	return target
+}
+
+// restoreTenant restores the tenant of n into a cluster without a watermark, and returns that of the backup.
+// The samples with the label source="client" count as those that a client has written under a recorded name.
+func (n *testNode) restoreTenant(target *testNode) (watermark int64) {
+	ctx := n.T.Context()
 	published, state, err := n.OpenBackup(ctx)
 	require.NoError(n.T, err)
 	isAdopted, err := target.BeginRestore(ctx, Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state})
@@ -24,13 +31,17 @@ func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
 	require.True(n.T, isAdopted)
 	copySamples := func(pendingID uint64) {
 		for _, source := range n.Stores {
-			reader, err := source.OpenReader(published.Epoch, tenant.Anonymous)
+			reader, err := source.OpenReader(published.Epoch, n.Config.Tenant)
 			require.NoError(n.T, err)
-			ids, minTime, maxTime := reader.SelectPendingSamples(pendingID, math.MaxUint64, 0, published.Watermark)
+			reader.IncludeOpenPanes()
+			ids, minTime, maxTime := reader.SelectPendingSamples(pendingID, math.MaxUint64, 0, published.Watermark+ruleset.MaxBacklog)
 			require.NoError(n.T, reader.Scan(ids, minTime, maxTime, func(index int, samples *store.Samples) {
-				set := reader.Labels(ids[index])
+				set, saveSample := reader.Labels(ids[index]), target.AppendWithFlags
+				if pendingID == 0 && set.Get("source") == "client" {
+					saveSample = target.SendSampleWithFlags
+				}
 				for i := 0; i < len(samples.Timestamps) && !IsStateMetric(set.Get("__name__")); i++ {
-					target.AppendWithFlags(set, samples.Timestamps[i], samples.Values[i], store.BypassLateness|store.Imported)
+					saveSample(set, samples.Timestamps[i], samples.Values[i], store.BypassLateness|store.Imported)
 				}
 			}))
 			reader.Close()
@@ -44,8 +55,7 @@ func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
 	require.NotEmpty(n.T, target.ListRunningRestores())
 	require.NoError(n.T, target.FinishRestore(ctx, 1))
 	require.Empty(n.T, target.ListRunningRestores())
-	target.Publish(published.Watermark)
-	return target
+	return published.Watermark
 }
 
 func TestRestoredSeriesThatEndsAtTheFirstStepGetsAStaleMarker(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/partition/selection"
-	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -38,11 +37,13 @@ func (d StoreDeleter) visitStores(visit func(*store.Store)) error {
 	return err
 }
 
-func (d StoreDeleter) DeleteSeries(_ context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+func (d StoreDeleter) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	matcherSets = tenant.FromContext(ctx).QualifyMatchers(matcherSets)
 	return d.visitStores(func(target *store.Store) { target.DeleteSeries(matcherSets, minTime, maxTime) })
 }
 
-func (d StoreDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+func (d StoreDeleter) BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	matcherSets = tenant.FromContext(ctx).QualifyMatchers(matcherSets)
 	return d.visitStores(func(target *store.Store) {
 		if target.BeginDeletion(id, matcherSets, max(minTime, pendingFrom), maxTime) {
 			target.DeleteSeries(matcherSets, minTime, min(maxTime, pendingFrom-1))
@@ -94,17 +95,21 @@ func (f *Fixture) getTracker(target *store.Store) *selection.Tracker {
 
 // SendSample saves a client's sample as the leader of its partition does. It returns store.Retry if that partition is down.
 func (f *Fixture) SendSample(set labels.Labels, timestamp int64, value float64) store.Outcome {
-	id := f.Cluster.Map.PartitionOfLabels(set)
-	if f.DownPartitions[id] {
+	return f.SendSampleWithFlags(set, timestamp, value, 0)
+}
+
+// SendSampleWithFlags is SendSample with the flags of store.Store.Append.
+func (f *Fixture) SendSampleWithFlags(set labels.Labels, timestamp int64, value float64, flags store.Flags) store.Outcome {
+	if f.DownPartitions[f.Cluster.Map.PartitionOfLabels(set)] {
 		return store.Retry
 	}
-	target, now := f.Stores[id], f.Clock.Load()
-	tracker := f.getTracker(target)
+	tracker, now := f.getTracker(f.Stores[f.Cluster.Map.PartitionOfLabels(set)]), f.Clock.Load()
 	if tracker.IsClockBehind(now) {
 		tracker.AdvanceClock(now, false)
 	}
-	outcomes := []store.Outcome{f.AppendWithFlags(set, timestamp, value, 0)}
-	tracker.ObserveWrite(selection.Write{IDs: []store.SeriesID{target.CreateSeries(serieskey.Append(nil, set))}, Timestamps: []int64{timestamp}, Outcomes: outcomes})
+	outcomes := []store.Outcome{f.AppendWithFlags(set, timestamp, value, flags)}
+	_, id := f.CreateSeries(f.Tenant, set)
+	tracker.ObserveWrite(selection.Write{IDs: []store.SeriesID{id}, Timestamps: []int64{timestamp}, Outcomes: outcomes})
 	return outcomes[0]
 }
 
@@ -146,6 +151,6 @@ func (f *Fixture) CheckpointPartition(index int) (recoverPartition func()) {
 
 // HasSample reports whether a sample is stored, whatever the watermark.
 func (f *Fixture) HasSample(set labels.Labels, timestamp int64) bool {
-	target := f.Stores[f.Cluster.Map.PartitionOfLabels(set)]
-	return target.HasSample(target.CreateSeries(serieskey.Append(nil, set)), timestamp, timestamp)
+	target, id := f.CreateSeries(f.Tenant, set)
+	return target.HasSample(id, timestamp, timestamp)
 }

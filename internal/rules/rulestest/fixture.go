@@ -2,6 +2,7 @@ package rulestest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -29,9 +30,10 @@ import (
 	"panedb/internal/query/querytest"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
+	"panedb/internal/tenant/tenanttest"
 	"panedb/internal/topology"
 )
 
@@ -40,7 +42,7 @@ const (
 	StartTime = int64(1_700_000_040_000) // a multiple of one minute
 )
 
-// Fixture is real stores and a real read path. The test publishes the epochs and
+// Fixture is real stores and a real read path, for the tenant of tenanttest.GetTenant. The test publishes the epochs and
 // runs the loops of each Service itself, so everything is deterministic.
 type Fixture struct {
 	*querytest.Cluster
@@ -126,6 +128,7 @@ func NewFixture(t testing.TB, ruleFile string) *Fixture {
 		MemoryLimit: 4 << 30,
 		T:           t, Path: filepath.Join(t.TempDir(), "rules.yaml"), Outcomes: map[store.Outcome]int{}, Receiver: NewReceiver(t),
 	}
+	f.Tenant = tenanttest.GetTenant()
 	f.WriteRules(ruleFile)
 	f.Clock.Store(StartTime)
 	return f
@@ -138,7 +141,7 @@ func (f *Fixture) DeleteSeries(selectors ...string) {
 	f.storeMutex.Lock()
 	defer f.storeMutex.Unlock()
 	for _, target := range f.Stores {
-		if target.DeleteSeries(matcherSets, 0, f.Epoch().Watermark) {
+		if target.DeleteSeries(f.Tenant.QualifyMatchers(matcherSets), 0, f.Epoch().Watermark) {
 			f.DeletionCount.Add(1)
 		}
 	}
@@ -228,7 +231,7 @@ func (f *Fixture) FenceWrites(context.Context) error {
 }
 
 // Append implements Appender.
-func (f *Fixture) Append(_ context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+func (f *Fixture) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
 	f.storeMutex.Lock()
 	defer f.storeMutex.Unlock()
 	if options.DeletionCounts != nil && options.DeletionCounts[0] != f.DeletionCount.Load() {
@@ -236,8 +239,8 @@ func (f *Fixture) Append(_ context.Context, samples []ingest.Sample, options ing
 	}
 	var refusal error
 	for _, sample := range samples {
-		target := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
-		id, outcome := target.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
+		target, id := f.CreateSeries(cmp.Or(tenant.FromContext(ctx), f.Tenant), sample.Labels)
+		outcome := make([]store.Outcome, 1)
 		if sample.Histogram != nil {
 			outcome[0] = target.AppendHistogram(id, sample.Timestamp, sample.Histogram.Copy(), store.BypassLateness)
 		} else {

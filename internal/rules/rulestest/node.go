@@ -41,7 +41,7 @@ type Node struct {
 func (f *Fixture) NewNode(directory string, patterns ...string) *Node {
 	n := &Node{Fixture: f, Member: &MemberProxy{f}}
 	n.Environment = ruleeval.NewEnvironment(ruleeval.Config{
-		MemoryLimit: f.MemoryLimit, Budget: f.MemoryBudget,
+		Tenant: f.Tenant, MemoryLimit: f.MemoryLimit, Budget: f.MemoryBudget,
 		Cluster: n.Member, Summaries: switchedSummaries{f.NewConfig(0).Summaries, &f.IsUnavailable},
 	})
 	n.GetClock = func() time.Time { return f.AdvanceClock(0) }
