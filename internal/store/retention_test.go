@@ -199,3 +199,26 @@ func TestRecentBytesLeaveOutOldBlocks(t *testing.T) {
 	second := s.Stats()
 	require.Equal(t, second.BlockBytes-first.BlockBytes+second.IndexBytes, second.RecentBytes)
 }
+
+// A stop takes a checkpoint. This is an expected failure: see docs/known-issues.md.
+func TestSmallCheckpointOverTheSizeLimitExpiresAWholeBlock(t *testing.T) {
+	const blockCount, samplesPerBlock = 5, 2_000
+	s := openTestStore(t, Options{})
+	ids := s.createHost("host", 16)
+	for block := range int64(blockCount) {
+		s.importSeriesMajor(ids, listTimestamps(testStartTime+block*30*24*60*minute, 1000, samplesPerBlock))
+		s.checkpoint()
+	}
+	newestTime := testStartTime + blockCount*30*24*60*minute
+	s.advance(newestTime - 1)
+	s.background.Wait()
+	limit := s.Stats().BlockBytes + s.Stats().IndexBytes
+	s.appendScrape(newestTime, ids, Saved)
+	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, limit))
+	s.checkpoint()
+	s.SetRetentionCutoff(CutoffForSize([]*Store{s.Store}, limit))
+	s.advance(newestTime)
+	remaining, err := countSamples(s.Store, s.epoch)
+	require.NoError(t, err)
+	require.Equal(t, len(ids)*((blockCount-1)*samplesPerBlock+1), remaining, "a fifth expires for one scrape")
+}

@@ -14,3 +14,7 @@
 - **Rejected:** Refusing deletions during a restore. An interrupted restore would block them, or meet the same conflict once its lease had expired.
 - **Cost:** None in format: the reply and the request each have one more optional field.
 - **Limit:** The confirmation of the second deletion rewrites, in the installed partitions, the recorded points that the source had stored since the deletion began. Those then count as a client's, and stay.
+
+## After a forced recovery: no bug
+
+A later reading suspected the same after a forced recovery that loses the last ID, since concurrent deletions raise that above the epoch number. Such a recovery skips ten million epoch numbers, and a new ID is at least the epoch number. `TestDeletionAppliesAfterAForcedRecoveryHasLostGreaterIDs` passes on real nodes without any change.

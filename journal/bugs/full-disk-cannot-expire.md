@@ -8,3 +8,5 @@
 - **Cost:** a sixteenth of the sample files, from 16 MiB to 1 GiB, once they have 4 MiB. A disk that was full before the upgrade has no reserve, and a lower `--retention` alone does not release it. By reading, a follower of healthy leaders can use it up for appends; replace that node.
 
 A node whose files were too new to expire then refused samples for good, although space had been freed (a model's independent test, reserve/02). A release now ends after twice `--epoch-retention` plus 30 s (`TestReleaseOfTheReserveEndsIfNothingExpires`). It ends sooner [if space is freed](released-reserve-ignores-freed-space.md).
+
+`TestFullDiskCannotExpireWithoutAReserveOrASizeLimit` is an expected failure for a disk without a reserve, and for a lower `--retention` alone. No fix was built, and the case of the follower has no test.

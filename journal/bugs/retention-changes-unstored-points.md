@@ -8,3 +8,7 @@
 - **Still inexact:** a window longer than the retention, a retention that the size limit has shortened, and points that stay unstored for over 30 minutes more.
 - **Test:** `TestInputsOfRecordingRulesExpireOnlyAfterTheirStepsAreStored`, `TestCoordinatorLearnsTheOldestInputOfRecordingRules`.
 - **Cost:** with such a rule, all samples stay for up to the lateness window plus 30 minutes longer. It needs cluster version 6.
+
+## What is still inexact
+
+`TestRetentionExpiresInputsOfUnstoredStepsWithALongWindow` is an expected failure for the first two cases. No fix was built. Keeping those inputs would let any tenant's rule with a window of a year override `--retention`, or fill the disks despite `--retention-size`. Cutting the window at the retention would make such a point stable, but changes the extrapolation of `rate`, and does not help against the size limit. The first value of such a point already lacks a part of its window.

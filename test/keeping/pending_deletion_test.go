@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -161,4 +162,33 @@ func TestDeletionThatAForcedRecoveryForgetsDoesNotStayPending(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Deletions that run at once take more IDs than epochs. Node 3 is down meanwhile, so only the partition on node 4 knows the last ID afterwards.
+func TestDeletionAppliesAfterAForcedRecoveryHasLostGreaterIDs(t *testing.T) {
+	t.Parallel()
+	cluster, end := startWithTwoHosts(t, 4, totalRule)
+	gateway := selectNodes(cluster, 2, 3)
+	gateway.Nodes[0].Kill()
+	var calls sync.WaitGroup
+	for index := range 400 {
+		calls.Go(func() { // A refused call only takes no ID.
+			_, _ = harness.Send(http.MethodPost, fmt.Sprint(cluster.URLs()[0], "/api/v1/admin/tsdb/delete_series?match[]=absent", index), "", "Authorization", "Bearer "+cluster.AdminToken)
+		})
+	}
+	calls.Wait()
+	cluster.Nodes[0].Kill()
+	harness.Import(t, cluster.URLs()[3], fmt.Sprintf("other 1 %d", end)) // Node 4 has the log through this write.
+	cluster.Nodes[1].Kill()
+	cluster.Nodes[3].Kill()
+	require.NoError(t, selectNodes(cluster, 2, 4).Start())
+	requireAdminCall(t, gateway, "/api/v1/admin/nodes/force_remove?node=1&node=2&confirm=true")
+	require.Equal(t, 1.0, querySum(t, gateway, "other", end))
+	harness.WaitUntil(t, func() error {
+		if reply := sendDeletion(t, gateway, url.Values{"match[]": {"other"}}); reply.Status != http.StatusNoContent {
+			return fmt.Errorf("got status %d, expected 204: %s", reply.Status, reply.Body)
+		}
+		return nil
+	})
+	require.Zero(t, querySum(t, gateway, "other", end))
 }

@@ -98,3 +98,19 @@ func TestDiskThatFillsAgainAfterAReleaseCanExpireAgain(t *testing.T) {
 	require.False(t, updateUsage(195, 26))
 	require.True(t, updateUsage(205, 0))
 }
+
+// This is an expected failure: see docs/known-issues.md.
+func TestFullDiskCannotExpireWithoutAReserveOrASizeLimit(t *testing.T) {
+	for name, test := range map[string]struct{ reserveBytes, limit int64 }{
+		"only --retention is lowered":         {minReserveBytes, 0},
+		"it was full before it had a reserve": {0, 200 << 20},
+	} {
+		path := filepath.Join(t.TempDir(), reserveFileName)
+		if test.reserveBytes > 0 {
+			require.NoError(t, appendRandomBytes(path, test.reserveBytes))
+		}
+		isReleased, err := updateReserve(path, Usage{DiskBytes: 300 << 20}, test.limit, time.Hour, true)
+		require.NoError(t, err)
+		require.False(t, isReleased, "unexpected pass: %s", name)
+	}
+}

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -136,5 +137,24 @@ func TestInputsOfRecordingRulesExpireOnlyAfterTheirStepsAreStored(t *testing.T) 
 			require.GreaterOrEqual(t, s.state.Opened.RetentionCutoff, cutoff, inputAge)
 		}
 		require.Equal(t, expectedSpan, s.getRetainedSpan(), inputAge)
+	}
+}
+
+// This is an expected failure: see docs/known-issues.md.
+func TestRetentionExpiresInputsOfUnstoredStepsWithALongWindow(t *testing.T) {
+	for name, test := range map[string]struct{ retention, inputAge, sizeCutoff int64 }{
+		"the window exceeds the retention": {hour, 24 * hour, 0},
+		"the size limit has shortened it":  {48 * hour, 24 * hour, testClock - 2*hour},
+	} {
+		s := newRetentionScenario(t)
+		s.retentions[3] = test.retention
+		s.state.Catalog.Documents = map[string]metadata.Document{metadata.RuleInputAgesKey: {Value: fmt.Appendf(nil, `{"a": %d}`, test.inputAge)}}
+		s.startTerm()
+		stepTime, cutoff := s.state.Opened.Watermark, s.state.Opened.RetentionCutoff
+		s.now += topology.MaxLateness / 2
+		s.state.Opened.Watermark += topology.MaxLateness / 2
+		s.sizeCutoffs[3] = test.sizeCutoff
+		s.startTerm()
+		require.Greater(t, s.state.Opened.RetentionCutoff, max(cutoff, stepTime-test.inputAge), "unexpected pass: %s", name)
 	}
 }

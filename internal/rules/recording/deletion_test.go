@@ -437,3 +437,30 @@ func TestReplacementOfADeletedSampleCorrectsTheRecordedPoint(t *testing.T) {
 		require.Equal(t, []float64{3}, node.QueryAt("r", startTime+8*pane), "step %d", steps[1])
 	}
 }
+
+// This is an expected failure: see docs/known-issues.md.
+func TestPendingDeletionHasNoTimeout(t *testing.T) {
+	for name, holdDeletion := range map[string]func(*testNode){
+		"the watermark stands": func(*testNode) {},
+		"a rule cannot be stored": func(node *testNode) {
+			node.Appender = observedAppender{node.Fixture, func([]ingest.Sample) error { return batch.ErrRequestTooLarge }}
+			node.WriteSteps(9, 100)
+		},
+		"its restore was interrupted": func(node *testNode) {
+			require.NoError(t, node.deletions.updateValue(t.Context(), func(next *deletionState) error {
+				next.Pending[0].UnconfirmedBy = 1
+				return nil
+			}))
+			node.WriteSteps(9, 100)
+		},
+	} {
+		node := startNode(rulestest.NewFixture(t, sumRule))
+		node.WriteSteps(0, 8)
+		require.False(t, node.commitDeletion("load"))
+		holdDeletion(node)
+		node.Clock.Add(ruleset.MaxBacklog)
+		node.continueDeletions(t.Context(), node.GetPublished())
+		require.False(t, node.commitDeletion("load"), "unexpected pass: %s", name)
+		require.Equal(t, []float64{1}, node.QueryAt("load", startTime+8*pane), name)
+	}
+}
