@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"panedb/internal/api"
@@ -23,19 +24,53 @@ const foundingCheckInterval = 50 * time.Millisecond
 // targetReadTimeout bounds WaitUntilTargetIsRead, so that a failing store keeps no new cluster from taking writes.
 const targetReadTimeout = 30 * time.Second
 
-// WaitUntilTargetIsRead follows the call of Run, and precedes the first write of a new node. That write could
-// otherwise give the cluster a current watermark before it awaits the senders of the backup in its target.
+// targetCallTimeout bounds the time in which that wait misses a watermark, or the failure of a node.
+const targetCallTimeout = time.Second
+
+// targetReadMethod, from topology.ClusterVersion8 on, returns once a node has read its Schedule.Target.
+// Its request is empty, and so is the reply of a node without one.
+const targetReadMethod = "backup.target-read"
+
+// WaitUntilTargetIsRead follows the call of Run, and precedes the first write of a new node. That write could otherwise
+// give the cluster a current watermark before it awaits the senders of the backup in the target of any live node.
 func (s *Service) WaitUntilTargetIsRead(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
 	defer cancel()
-	for s.config.Schedule.Target != "" && s.config.Coordinator.GuessEpoch().Watermark == 0 {
-		select {
-		case <-s.isTargetRead:
-			return
-		case <-ctx.Done():
-			return
-		case <-time.After(foundingCheckInterval):
+	cluster := s.config.Coordinator
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for id := range cluster.Map().Nodes {
+		if id == cluster.LocalNode() || cluster.Map().ClusterVersion >= topology.ClusterVersion8 {
+			calls.Go(func() { s.waitForTargetOf(ctx, id) })
 		}
+	}
+}
+
+// waitForTargetOf returns early once the cluster has a watermark, or the node has failed.
+func (s *Service) waitForTargetOf(ctx context.Context, id topology.NodeID) {
+	cluster := s.config.Coordinator
+	for ctx.Err() == nil && cluster.GuessEpoch().Watermark == 0 && (id == cluster.LocalNode() || cluster.Map().Nodes[id].Alive) {
+		callCtx, cancel := context.WithTimeout(ctx, targetCallTimeout)
+		reply, err := s.config.Transport.Call(callCtx, cluster.Map().Nodes[id].PeerAddress, targetReadMethod, nil)
+		if err == nil && len(reply) > 0 && id != cluster.LocalNode() { // The first write needs the switches that it has saved.
+			_, err = cluster.SyncDocuments(callCtx)
+		}
+		if cancel(); err == nil {
+			return
+		}
+		syncutil.Sleep(ctx, foundingCheckInterval) // A node that is still starting lacks the method.
+	}
+}
+
+func (s *Service) handlePeerTargetRead(ctx context.Context, _ []byte) ([]byte, error) {
+	if s.config.Schedule.Target == "" {
+		return nil, nil
+	}
+	select {
+	case <-s.isTargetRead:
+		return []byte{1}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

@@ -171,6 +171,7 @@ func Register(server *api.Server, config Config) *Service {
 	config.Transport.Handle(exportMethod, rpc.CatchPanics(s.handlePeerExport))
 	config.Transport.Handle(extentMethod, rpc.CatchPanics(s.handlePeerExtent))
 	config.Transport.Handle(resumedMethod, rpc.CatchPanics(s.handlePeerResumed))
+	config.Transport.Handle(targetReadMethod, rpc.CatchPanics(s.handlePeerTargetRead))
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
 	server.HandleData(api.TenantAdmin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })

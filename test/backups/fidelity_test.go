@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -238,4 +240,34 @@ func TestRulesOfAReplacementClusterAwaitItsBackupOrAreNamed(t *testing.T) {
 		require.Equal(t, map[string]float64{"{}": 20 + 21}, harness.Query(t, target.URLs()[0], "sum(long)", s.end))
 		require.NotContains(t, s.queryTenant(target, "blue", "count_over_time(ALERTS[1d])", watermark), "Always")
 	}
+}
+
+// Only the last founder has the target, whose store answers after 8 s. A sender retries on the first.
+func TestFounderWithoutATargetTakesNoWriteBeforeAnotherHasReadIt(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t), time.Now().UnixMilli()/minute*minute
+	source, end := s.startCluster(1, map[string]any{"partitions": 2}), now-30*minute
+	s.writeText(source, "anonymous", formatScrapes(`up{instance="a"}`, end-minute, end))
+	s.queryTenant(source, "anonymous", "up", end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	var hasAnswered atomic.Bool
+	delayStore := sync.OnceFunc(func() {
+		time.Sleep(8 * time.Second)
+		hasAnswered.Store(true)
+	})
+	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		delayStore()
+		next.ServeHTTP(w, r)
+	})
+	target, err := localcluster.Configure(localcluster.Config{
+		Executable: harness.Executable, Directory: t.TempDir(), NodeCount: 3, BasePort: harness.ReservePorts(t), Options: map[string]any{"partitions": 2, "memory-limit": "1GiB"},
+	})
+	require.NoError(t, err)
+	target.Nodes[2].CommandPrefix = slices.Concat([]string{"env"}, s.variables, []string{"sh", "-c", `exec "$@" --backup-target "$0"`, s3Target})
+	require.NoError(t, target.Start())
+	defer target.Stop()
+	s.writeText(target, "anonymous", "jobs 1\n")
+	require.True(t, hasAnswered.Load())
+	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"|"watermark": ?[1-9]`)
+	s.writeText(target, "anonymous", formatScrapes(`up{instance="a"}`, end, end+minute))
 }
