@@ -71,7 +71,7 @@ func TestLinksAndTenantNamesGiveTheRightMessage(t *testing.T) {
 	page.requirePage("range-vector-link", "samples")
 
 	page.navigateByScript(`location = "/?tenant=mistyped#producers"`, "?tenant=mistyped")
-	page.requirePage("unknown-tenant", "No producer of this tenant has written in the last day.")
+	page.requirePage("unknown-tenant", "This tenant has no producer: none has written in the last day, or their series have ended.")
 	page.navigateByScript(`location = "/?tenant=%E2%80%A6#producers"`, "?tenant=%E2%80%A6")
 	page.requirePage("invalid-tenant", "The tenant name has a character that an HTTP header cannot contain.")
 }

@@ -72,7 +72,7 @@ export async function renderProducers() {
   // Without a header, the cluster status counts the producers of all tenants.
   const progress = getTenant() ? getProgress() : callApi("status/cluster", undefined, { tenant: "anonymous" }).then(({ data }) => data);
   const [status, { data: producers }] = await Promise.all([progress, callApi("status/lagging_producers")]);
-  const emptyText = status.producers > 0 ? "Every producer of the last day has reached the watermark." : "No producer of this tenant has written in the last day.";
+  const emptyText = status.producers > 0 ? "Every producer of the last day has reached the watermark." : "This tenant has no producer: none has written in the last day, or their series have ended.";
   return [
     createSection(null, createFigures(describeWatermark(status))),
     createSection("Producers behind the watermark", createTable("producers", producers, emptyText, {
