@@ -31,8 +31,8 @@ const (
 	// activeSizeRatio and archiveSizeRatio are the least ratios between the sizes of neighboring
 	// segments. A higher one gives fewer segments to search, and more rewrites of each series.
 	activeSizeRatio, archiveSizeRatio = 4.0, 1.5
-	// maxMergedSeries bounds the memory of a segment merge.
-	maxMergedSeries = 2 << 20
+	// maxMergedSeries and maxMergedNames bound the memory of a segment merge.
+	maxMergedSeries, maxMergedNames = 2 << 20, 1 << 16
 	// Archives merge up to smallArchiveSeries whatever their sizes and ages: a read spends more on each file than on so few series.
 	smallArchiveSeries = 4096
 )
@@ -214,9 +214,12 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 func findSimilarSegments(segments []*segment, sizeRatio float64, watermark int64) []*segment {
 	for end := len(segments); end > 1; end-- {
 		start, last := end-1, segments[end-1]
-		seriesCount, size := last.CountSeries(), last.File.Size()
+		seriesCount, nameCount, size := last.CountSeries(), last.CountNames(), last.File.Size()
 		for ; start > 0; start-- {
 			previous := segments[start-1]
+			if nameCount += previous.CountNames(); nameCount > maxMergedNames {
+				break
+			}
 			isSmall := last.IsArchive && previous.CountSeries()+seriesCount <= smallArchiveSeries
 			if !isSmall && (float64(previous.CountSeries()) > sizeRatio*float64(seriesCount) || previous.CountSeries()+seriesCount > maxMergedSeries ||
 				previous.File.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime)) {

@@ -93,3 +93,31 @@ func FuzzSegmentsKeepTheirSeriesThroughBothTiers(f *testing.F) {
 		}
 	})
 }
+
+func TestSegmentWithManyLabelNamesLeavesThemInItsFile(t *testing.T) {
+	random, sets := rand.New(rand.NewPCG(1, 1)), map[uint64]labels.Labels{}
+	memtable, names := NewMemtable(0), []string{"job"}
+	for series := range 2*maxCopiedNames + 7 {
+		set := labels.FromStrings("job", generateValue(random, 1), fmt.Sprint("name", series), generateValue(random, 2))
+		key := serieskey.Append(nil, set)
+		id, _ := memtable.AddSeries(key, serieskey.Sum(key), nil)
+		sets[id], names = set, append(names, fmt.Sprint("name", series))
+	}
+	ids := runs.FromRange(0, uint64(len(sets)))
+	first := writeTestSegment(t, []Input{{memtable, ids}}, false)
+	for _, segment := range []*Segment{first, writeTestSegment(t, []Input{{first, ids}}, true)} {
+		require.Equal(t, slices.Sorted(slices.Values(names)), segment.ListNames())
+		require.Empty(t, segment.getNames().names)
+		for id, set := range sets {
+			name := fmt.Sprint("name", id)
+			require.Equal(t, set, labels.New(segment.AppendLabels(nil, id)...))
+			require.Equal(t, set.Get(name), segment.FindLabelValue(id, name))
+			pair, found := segment.findPair(name, set.Get(name))
+			require.True(t, found)
+			require.Equal(t, name, segment.GetPairName(pair))
+			require.Equal(t, runs.FromRange(id, id+1), segment.GetPostings(pair))
+			require.Zero(t, segment.countSearchedPairs(name+"-"))
+		}
+		require.Zero(t, segment.countSearchedPairs("a")+segment.countSearchedPairs("z"))
+	}
+}

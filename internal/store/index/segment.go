@@ -89,30 +89,7 @@ type Segment struct {
 	fields     mapped.Array[field]
 	nameStarts mapped.Array[uint32]
 	// names is decoded at its first use, so an archive that no query reads costs no memory.
-	names atomic.Pointer[nameTable]
-}
-
-// nameTable holds the sorted label names, and the first pair of each, with a final element.
-type nameTable struct {
-	names  []string
-	starts []uint32
-}
-
-// findPairs returns the index of a name, or -1, and its pairs [first, first+count).
-func (t *nameTable) findPairs(name string) (index int, first uint32, count int) {
-	if index, found := slices.BinarySearch(t.names, name); found {
-		return index, t.starts[index], int(t.starts[index+1] - t.starts[index])
-	}
-	return -1, 0, 0
-}
-
-// ListNames implements Source.
-func (t *nameTable) ListNames() []string { return t.names }
-
-// ListPairs implements Source.
-func (t *nameTable) ListPairs(name string) (int, func(int) uint32) {
-	_, first, count := t.findPairs(name)
-	return count, func(index int) uint32 { return first + uint32(index) }
+	names atomic.Pointer[segmentNames]
 }
 
 // LoadSegment returns the Segment of a file in Format or FormatV2. It reads only the header of an archive.
@@ -194,15 +171,6 @@ func (g *Segment) getHash(id uint64) serieskey.Hash {
 	return g.hashIndex.getHash(id)
 }
 
-func (g *Segment) getNames() *nameTable {
-	table := g.names.Load()
-	if table == nil {
-		table = &nameTable{wire.NewDecoder(g.nameData.GetAll()).Texts(), slices.Clone(g.nameStarts.GetAll())}
-		g.names.Store(table)
-	}
-	return table
-}
-
 // splitLocation also splits an element of sectionLocations, whose position is a record index.
 // The position of a Location is the first bit of its verified record.
 func (g *Segment) splitLocation(location Location) (schemaIndex int, position uint64) {
@@ -279,19 +247,19 @@ func (g *Segment) readSeries(rows *PairRows, ids []uint64) {
 
 // AppendLabels implements Part.
 func (g *Segment) AppendLabels(buffer []labels.Label, id uint64) []labels.Label {
-	r, names := g.findRecord(id), g.getNames().names
+	r, names := g.findRecord(id), g.getNames()
 	for index := range r.fields {
 		f := &r.fields[index]
-		buffer = append(buffer, labels.Label{Name: names[f.name], Value: g.GetPairValue(r.getPair(f))})
+		buffer = append(buffer, labels.Label{Name: g.getName(names, f.name), Value: g.GetPairValue(r.getPair(f))})
 	}
 	return buffer
 }
 
 // FindLabelValue implements Part.
 func (g *Segment) FindLabelValue(id uint64, name string) string {
-	r, names := g.findRecord(id), g.getNames().names
+	r, names := g.findRecord(id), g.getNames()
 	for index := range r.fields {
-		if f := &r.fields[index]; names[f.name] == name {
+		if f := &r.fields[index]; g.getName(names, f.name) == name {
 			return g.GetPairValue(r.getPair(f))
 		}
 	}
@@ -366,7 +334,7 @@ func (g *Segment) PrefetchValues(pairs []uint32) {
 
 // ReadPairs implements Part.
 func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
-	nameIndex, _, _ := g.getNames().findPairs(name)
+	nameIndex, _, _ := g.findPairs(name)
 	// Series mostly alternate between a few schemas.
 	var cache [7]struct {
 		schemaPlusOne int
@@ -400,16 +368,10 @@ func (g *Segment) findField(schemaIndex, nameIndex int) field {
 	return field{minPair: NoPair}
 }
 
-// ListNames implements Source.
-func (g *Segment) ListNames() []string { return g.getNames().names }
-
-// ListPairs implements Source.
-func (g *Segment) ListPairs(name string) (int, func(int) uint32) { return g.getNames().ListPairs(name) }
-
 // findPair searches without checksums, and then verifies the values on both sides of its
 // result. The true values are sorted, so those two prove it.
 func (g *Segment) findPair(name, value string) (uint32, bool) {
-	_, first, count := g.getNames().findPairs(name)
+	_, first, count := g.findPairs(name)
 	pairs := g.pairs.Unverified[first:]
 	index := sort.Search(count, func(index int) bool {
 		end := min(int(pairs[index+1].valueStart), g.values.Len())
@@ -483,14 +445,7 @@ func (g *Segment) ReadRows(rows *PairRows, locations []Location) {
 	}
 }
 
-// GetPairName implements Part.
-func (g *Segment) GetPairName(pair uint32) string {
-	table := g.getNames()
-	next, _ := slices.BinarySearch(table.starts, pair+1)
-	return table.names[next-1]
-}
-
 func (g *Segment) countSearchedPairs(name string) int {
-	_, _, count := g.getNames().findPairs(name)
+	_, _, count := g.findPairs(name)
 	return count
 }
