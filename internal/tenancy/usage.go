@@ -296,11 +296,16 @@ func (s *Service) RestrictProducers(ids []tenant.ID, all partition.ProducerCount
 	return own
 }
 
-// CountRemoteSeries returns the tenant's active series in the partitions of which this node has no replica, as of the last exchange.
+// CountRemoteSeries returns the tenant's active series in the partitions of which this node has no open replica, as of the last exchange.
+// While a replica moves, the cluster's map does not tell that.
 func (s *Service) CountRemoteSeries(id tenant.ID) (count int) {
-	if snapshot, cluster := s.usage.snapshot.Load(), s.config.Cluster.Map(); snapshot != nil {
+	if snapshot := s.usage.snapshot.Load(); snapshot != nil {
+		isLocal := map[topology.PartitionID]bool{}
+		for _, local := range s.config.Partitions.List() {
+			isLocal[local.ID()] = true
+		}
 		for partitionID, report := range snapshot.partitions {
-			if !cluster.HasReplica(partitionID, s.config.Cluster.LocalNode()) {
+			if !isLocal[partitionID] {
 				count += report.Series[id]
 			}
 		}

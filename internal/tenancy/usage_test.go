@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/partition"
+	"panedb/internal/replica"
 	"panedb/internal/tenant"
 	"panedb/internal/tenant/runtimeconfig"
 	"panedb/internal/topology"
@@ -42,4 +43,18 @@ func TestLeaderWithoutASurveyKeepsTheCountsOfProducers(t *testing.T) {
 	require.Equal(t, [2]int{100, 5}, addReport(1, map[tenant.ID]partition.ProducerCounts{limitedTenant: {Total: 100, Lagging: 5}}))
 	require.Equal(t, [2]int{100, 5}, addReport(2, nil))
 	require.Equal(t, [2]int{}, addReport(2, map[tenant.ID]partition.ProducerCounts{}))
+}
+
+func TestReplicaThatTheMapDoesNotListIsNotRemote(t *testing.T) {
+	s, _ := newLimitedService()
+	s.config.Partitions = partition.NewSet(partition.Config{})
+	s.addReports(twoNodes, map[topology.NodeID]*nodeReport{2: {Partitions: map[topology.PartitionID]partitionReport{
+		0: {Series: map[tenant.ID]int{limitedTenant: 1}}, 1: {Series: map[tenant.ID]int{limitedTenant: 10}},
+	}}})
+	require.Equal(t, 11, s.CountRemoteSeries(limitedTenant))
+	moving, err := s.config.Partitions.Open(replica.PartitionGroup(1), t.TempDir(), nil)
+	require.NoError(t, err)
+	require.Equal(t, 1, s.CountRemoteSeries(limitedTenant))
+	require.NoError(t, moving.Close())
+	require.Equal(t, 11, s.CountRemoteSeries(limitedTenant))
 }
