@@ -168,6 +168,7 @@ func (r *Replica) takeOver(previous *Replica, restoreID int64) {
 	// The source's producers would move the watermark before the other partitions are installed.
 	r.producers = watermark.Tracker{}
 	r.publishProducerCount(0)
+	r.active.removeAll() // Series that have ended since the backup would count toward the limits.
 	var alerts wire.Encoder
 	previous.alerts.encode(&alerts)
 	r.alerts = AlertTable{}

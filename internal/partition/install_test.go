@@ -89,6 +89,17 @@ func TestInstallShowsItsSamplesAsARewriteOfTheNextEpoch(t *testing.T) {
 	require.Zero(t, target.getReplica().producers.CountProducers())
 }
 
+func TestInstalledSeriesAreActiveOnlyFromTheirNextSample(t *testing.T) {
+	source, target := newInstallTest(t), newInstallTest(t)
+	source.writeSamples(testSample{"ended", 1000, 1}, testSample{"continued", 1000, 1})
+	target.stageFrom(source, 5)
+	target.propose(encodeDefaultBarrier(topology.Epoch{Number: 1}))
+	require.Equal(t, InstallState{RestoreID: 5}, target.propose(EncodeInstall(5, 0, nil)))
+	require.Zero(t, target.installer.CountActiveSeries(0).Total)
+	target.writeSamples(testSample{"continued", 2000, 1})
+	require.Equal(t, 1, target.installer.CountActiveSeries(0).Total)
+}
+
 func TestInstallKeepsAPartitionThatASenderHasWritten(t *testing.T) {
 	source, target, own := newInstallTest(t), newInstallTest(t), []testSample{{"c", 1000, 3}}
 	source.writeSamples(testSample{"a", 1000, 1})
