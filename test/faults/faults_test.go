@@ -45,11 +45,11 @@ func newConfig(t *testing.T, run scenario, executable string) injector.Config {
 	}
 }
 
-// runSubtests runs two subtests per core at a time, whatever -parallel is, because they mostly wait.
+// runSubtests runs one subtest per core at a time, whatever -parallel is. Each starts with a load of history that needs most of a core.
 func runSubtests[Case any](t *testing.T, cases map[string]Case, runCase func(*testing.T, Case)) {
 	var subtests sync.WaitGroup
 	defer subtests.Wait()
-	semaphore := make(chan struct{}, 2*runtime.GOMAXPROCS(0))
+	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0))
 	for name, next := range cases {
 		semaphore <- struct{}{}
 		subtests.Go(func() {
