@@ -73,6 +73,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 		if read.certainty = a.conditions.GetCertainty(read.definition); read.certainErr != nil {
 			read.certainty = condition.NoCertainty
 		}
+		read.isPrerequisite = a.state.rule.Until == 0 && a.conditions.IsPrerequisite(read.definition)
 		moment := a.moment
 		moment.RestoredAt = a.state.minEpoch.Watermark
 		read.inputs = a.tracker.Update(slices.Concat(read.overdue.Inputs, read.overdue.FixedInputs), moment, a.state.progress)

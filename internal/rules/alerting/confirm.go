@@ -168,6 +168,7 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity, e
 		if waits[i].IsWithinTolerance && s.canRelease(waits[i]) {
 			waits[i].CertainTimes = s.certainRows.ListTimes(row.Source.Value())
 		}
+		waits[i].HoldsFiring = s.isPrerequisite && waits[i].NeedsBounds && !waits[i].IsSilent
 		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {
 			waits[i].From = max(waits[i].From, s.After+1)
 		}

@@ -97,9 +97,24 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 			state.trimSegments(e.published.Watermark)
 		}
 	}
-	e.evaluateDueSteps(ctx, slices.Clone(states))
+	e.evaluateRules(ctx, states)
 	states = slices.DeleteFunc(states, (*alertRule).isRunning)
 	e.saveRules(ctx, states)
+}
+
+// evaluateRules starts the background groups last if one of their rules waits for its prerequisites, and asks those
+// before. A rule cannot ask while its batch runs, and a batch that only reads its earlier steps can be due at every epoch.
+func (e *evaluator) evaluateRules(ctx context.Context, states []*alertRule) {
+	main, background := splitElements(states, func(state *alertRule) bool {
+		return state.isRestored() && !state.isRunning() && !state.isRetired.Load() && e.findGroup(state) != &e.mainGroup
+	})
+	if !slices.ContainsFunc(background, e.waitsForPrerequisites) {
+		e.evaluateDueSteps(ctx, slices.Clone(states))
+		return
+	}
+	e.evaluateDueSteps(ctx, main)
+	e.updateSavedTimes(ctx, background)
+	e.evaluateDueSteps(ctx, background)
 }
 
 // evaluateDueSteps runs batches until the rules wait, or have run for maxEpochDuration. It asks the prerequisites

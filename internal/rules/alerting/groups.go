@@ -125,6 +125,15 @@ func isCatchUpStep(r *ruleset.Rule, stepTime, watermark int64) bool {
 	return stepTime > r.GetHistoryEnd() && stepTime+r.QueryOffset.Milliseconds() <= watermark-minCatchUpAge
 }
 
+// findGroup returns that of the rule's next batch.
+func (e *evaluator) findGroup(state *alertRule) *ruleGroup {
+	group := cmp.Or(state.isolatedGroup, &e.mainGroup)
+	if steps := e.listDueSteps(state); !group.isSlow && steps.Count > 0 && isCatchUpStep(state.rule, steps.Start, e.published.Watermark) {
+		return cmp.Or(state.isolatedGroup, &e.catchUpGroup)
+	}
+	return group
+}
+
 // listIdleGroups returns states by their group, after splitting the slow groups.
 func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertRule {
 	members, isolated := map[*ruleGroup][]*alertRule{}, map[*ruleGroup]bool{}
@@ -135,11 +144,7 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 	}
 	now := e.GetClock()
 	for _, state := range states {
-		group := cmp.Or(state.isolatedGroup, &e.mainGroup)
-		steps := e.listDueSteps(state)
-		if !group.isSlow && steps.Count > 0 && isCatchUpStep(state.rule, steps.Start, e.published.Watermark) {
-			group = cmp.Or(state.isolatedGroup, &e.catchUpGroup)
-		}
+		group, steps := e.findGroup(state), e.listDueSteps(state)
 		if !group.isRunning && !now.Before(group.resumeAt) {
 			members[group] = append(members[group], state)
 			continue

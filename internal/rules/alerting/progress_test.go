@@ -158,3 +158,23 @@ func TestRuleThatReturnsToANodeKeepsItsSavedTimeouts(t *testing.T) {
 	first.Advance(startTime + 15*pane)
 	require.Equal(t, []string{" from 10"}, first.dispatchChanges())
 }
+
+// Each epoch of an idle cluster has a new pane, at which the reader has to read its earlier steps again.
+func TestReaderInACatchUpAsksItsPrerequisiteWithOneEpochAPane(t *testing.T) {
+	const lagSteps, lastStep = 5, 24
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 5", `max_over_time(ALERTS{alertname="R0"}[30s])`))
+	node := startNode(f)
+	for step := range int64(lastStep + 1) {
+		f.Write("load", "slow", startTime+(step-lagSteps)*pane, 9)
+		if f.Write("load", "a", startTime+step*pane, float64(step/20*9)); step < 9 {
+			node.Advance(startTime + step*pane)
+		} else if step >= 13 {
+			// No batch of the main group outlasts that of the reader, as if R0 were on another node.
+			node.findRule("R0").isolatedGroup = &ruleGroup{batchSteps: maxBatchSteps}
+			f.AdvanceClock(time.Duration(pane) * time.Millisecond)
+			f.Publish(startTime + step*pane)
+			node.EvaluateAndSave(t.Context(), f.GetPublished())
+		}
+	}
+	require.GreaterOrEqual(t, node.findRule("R1").evaluatedAt, startTime+(lastStep-2)*pane)
+}

@@ -29,6 +29,8 @@ type segment struct {
 	certainRows condition.CertainRows
 	// certainty is that of the definition, or condition.NoCertainty if the last read of certainRows has failed.
 	certainty condition.Certainty
+	// isPrerequisite reports that an alert rule reads the rule's ALERTS, and that the rule is not removed.
+	isPrerequisite bool
 	// hasLegacyEpoch reports that epoch was read before topology.ClusterVersion3.
 	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.

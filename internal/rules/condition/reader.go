@@ -56,6 +56,11 @@ func (r *Reader) getCatalog() *catalog {
 	return r.catalog
 }
 
+// IsPrerequisite reports whether any alert rule reads the ALERTS of a rule.
+func (r *Reader) IsPrerequisite(rule *ruleset.Rule) bool {
+	return r.getCatalog().isPrerequisite[rule.RuleID]
+}
+
 // FindAlertKeys returns the labels in which each row of a rule, in any of its versions, equals the alerts that it depends on.
 func (r *Reader) FindAlertKeys(rule *ruleset.Rule) (keys compiler.LabelNames) {
 	for _, member := range r.listAlertInputs(rule) {

@@ -63,19 +63,26 @@ func (c *confirmation[L]) isRowCertain(time, activeAt int64) bool {
 
 // recordUncertainStart follows a hold of the step at a time. It lists the alert if certain rows could release that.
 func (c *confirmation[L]) recordUncertainStart(previous Status, time int64) {
-	if previous.State == Firing || slices.ContainsFunc(c.waits, func(wait Wait) bool { return !wait.IsWithinTolerance && c.isHeldBy(wait, previous, time) }) {
+	if slices.ContainsFunc(c.waits, func(wait Wait) bool { return !wait.IsWithinTolerance && c.isHeldBy(wait, previous, time) }) {
+		return
+	}
+	allowsOmission := slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.AllowsOmission })
+	if previous.State == Firing {
+		if slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.HoldsFiring && c.isHeldBy(wait, previous, time) }) {
+			c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, time, true, allowsOmission})
+		}
 		return
 	}
 	if next := c.findNextFiring(previous, time); next.isFound {
 		isAwaited := slices.ContainsFunc(c.waits, func(wait Wait) bool {
 			return wait.IsWithinTolerance && !wait.IsSilent && wait.From <= time && wait.Through >= min(time, next.activeAt)
 		})
-		allowsOmission := slices.ContainsFunc(c.waits, func(wait Wait) bool { return wait.AllowsOmission })
 		c.effects.UncertainStarts = append(c.effects.UncertainStarts, UncertainStart[L]{ChangingAlert[L]{c.alert.Labels, time}, next.activeAt, isAwaited, allowsOmission})
 	}
 }
 
 // UncertainStart is an alert that only series within the tolerance hold, and whose present rows give a firing with ActiveAt.
+// If that has started, ActiveAt is its first held step.
 type UncertainStart[L any] struct {
 	ChangingAlert[L]
 	ActiveAt int64

@@ -239,7 +239,9 @@ func (c *confirmation[L]) correctPoints(steps []stepState, phases []Phase) {
 		if isChanged || previous.State != writtenPrevious.State {
 			c.addPoint(step.Time, previous, next)
 		}
-		if isChanged && (written.State != Inactive || writtenPrevious.State != Inactive) {
+		// A stale marker that is no longer needed stays, and would hide a value that a later recomputation gives its step.
+		leavesMarker := previous.State != writtenPrevious.State && writtenPrevious.State != Inactive && writtenPrevious.State != written.State
+		if leavesMarker || isChanged && (written.State != Inactive || writtenPrevious.State != Inactive) {
 			c.effects.ContradictedTimes = append(c.effects.ContradictedTimes, step.Time)
 		}
 	}

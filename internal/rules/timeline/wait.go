@@ -42,6 +42,8 @@ type Wait struct {
 	NeedsBounds bool
 	// AllowsOmission reports a WaitIfFiring whose CertainTimes may be those at which the alert also has its row without the inputs.
 	AllowsOmission bool
+	// HoldsFiring reports a WaitIfFiring that also holds the further steps of a firing, since another rule reads those.
+	HoldsFiring bool
 	// IsSilent reports a WaitIfFiring that can last for the lateness window. The readers of the rule do not wait with it.
 	IsSilent bool
 }
@@ -56,7 +58,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 	})
 }
 
-// isHeldBy ignores Wait.CertainTimes, and is false for WaitIfFiring.
+// isHeldBy ignores Wait.CertainTimes, and the starts that a WaitIfFiring holds.
 func (c *confirmation[L]) isHeldBy(wait Wait, previous Status, time int64) bool {
 	if !wait.HasStep(time) {
 		return false
@@ -70,6 +72,8 @@ func (c *confirmation[L]) isHeldBy(wait Wait, previous Status, time int64) bool 
 		return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
 	case WaitIfStarting, WaitIfAlertIsHeld:
 		return previous.State != Firing && row != nil
+	case WaitIfFiring:
+		return wait.HoldsFiring && previous.State == Firing && row != nil
 	case WaitIfRepeating:
 		return previous.State == Firing && previous.ActiveAt < wait.From
 	}
