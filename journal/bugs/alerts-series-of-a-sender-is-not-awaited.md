@@ -9,4 +9,4 @@
 - **Rejected:** Telling a sender by timestamps off the rule's grid: vmalert aligns its steps too, and corrections move those of a rule. The rule's marker of held steps: it has no labels, so any dead host would delay the page.
 - **Tests:** "the ALERTS of a sender are awaited like its other series" and the three scenarios after it, in `internal/rules/alerting/testdata/readers.txt`.
 - **Cost:** Two optional fields in the reply of `rules.written-steps.v2`, and one in its request, from cluster version 7. Until then the long wait remains for a rule on another node. A reader without common labels now makes that call too, once a pane.
-- **What remains:** Beside a rule of the same name, a sender's lag holds only the starts that its absence can cause, and the ends. `known.txt` has the expected failure.
+- **Third fix:** Beside a rule of the same name, a sender's lag still held only the ends, and the starts that its absence can cause. So its last sample completed the `for` of a reader. Any overdue series of `ALERTS` now holds a start that needs it, for the usual 90 s. A rule's own series are overdue only while it waits or fails, apart from its query offset. See "the last ALERTS sample of a lagging sender completes no for, also if a rule has the same name" and the two scenarios after it.

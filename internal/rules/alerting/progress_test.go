@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -177,4 +178,28 @@ func TestReaderInACatchUpAsksItsPrerequisiteWithOneEpochAPane(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, node.findRule("R1").evaluatedAt, startTime+(lastStep-2)*pane)
+}
+
+// This is an expected failure. The nodes have no transport, so the reader gets no answer, and the markers that the slow host holds decide.
+func TestReaderWaitsForAllAlertsOfARuleWhoseNodeDoesNotAnswer(t *testing.T) {
+	const lagSteps, startStep = 5, 12
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 5", `max by (instance) (ALERTS{alertname="R0"})`))
+	nodes, clusterMap := []*testNode{startNode(f), startNode(f)}, *f.Map()
+	clusterMap.Nodes = map[topology.NodeID]topology.Node{1: {ID: 1, Alive: true}, 2: {ID: 2, Alive: true}}
+	for index, node := range nodes {
+		node.Member.Cluster = fixedMapCluster{f, &clusterMap, topology.NodeID(index + 1)}
+	}
+	var startSteps []int64
+	for step := range int64(startStep + 4*lagSteps) {
+		f.Write("load", "slow", startTime+(step-lagSteps)*pane, 1)
+		f.Write("load", "a", startTime+step*pane, float64(step/startStep*9))
+		for _, node := range slices.Concat(nodes, nodes) {
+			if node.Advance(startTime + step*pane); len(node.dispatchChanges()) > 0 {
+				startSteps = append(startSteps, step)
+			}
+		}
+	}
+	require.Len(t, startSteps, 2)
+	require.EqualValues(t, startStep, startSteps[0])
+	require.Greater(t, startSteps[1], startSteps[0], "if the bug is fixed, expect both starts at one step")
 }

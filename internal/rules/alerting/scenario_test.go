@@ -145,19 +145,23 @@ func (s *scenario) runCommand(command, argument, location string) {
 	case "bug":
 		s.requireBug(first, rest, location)
 	case "query":
-		s.checkQuery(argument, location)
+		expected, actual, warnings := s.runQuery(argument)
+		require.Equal(s.T, expected, actual, "%s: %v", location, warnings)
 	default:
 		require.Fail(s.T, "unknown command", location)
 	}
 }
 
-// requireBug requires that the command expect or status would fail.
+// requireBug requires that the command expect, status or query would fail.
 func (s *scenario) requireBug(command, argument, location string) {
 	actual := strings.Join(s.sent, "; ")
 	isFixed := actual == argument
 	if name, text, _ := strings.Cut(argument, " "); command == "status" {
 		actual = s.node.getEvaluation(name).LastError
 		isFixed = strings.Contains(actual, text)
+	} else if command == "query" {
+		expectedSteps, steps, _ := s.runQuery(argument)
+		actual, isFixed = strings.Join(steps, " "), slices.Equal(steps, expectedSteps)
 	}
 	require.False(s.T, isFixed, "%s holds; remove the word bug", location)
 	s.T.Logf("expected failure: got %q", actual)
@@ -220,12 +224,12 @@ func (s *scenario) runStep(step int64) {
 	}
 }
 
-// checkQuery takes "EXPRESSION => STEPS", which ends in "incomplete" if the answer must have a warning.
-func (s *scenario) checkQuery(argument, location string) {
-	text, expected, _ := strings.Cut(argument, " =>")
+// runQuery takes "EXPRESSION => STEPS", which ends in "incomplete" if the answer must have a warning.
+func (s *scenario) runQuery(argument string) (expected, actual, warnings []string) {
+	text, steps, _ := strings.Cut(argument, " =>")
 	result, err := s.node.Queries.Range(s.T.Context(), query.Request{Query: text, Start: startTime, End: s.Epoch().Watermark, Step: pane})
 	require.NoError(s.T, err)
-	actual := []string{}
+	actual = []string{}
 	for step := range result.Matrix.Steps.Count {
 		for row := range result.Matrix.Labels {
 			if result.Matrix.HasPoint(row, step) {
@@ -233,10 +237,10 @@ func (s *scenario) checkQuery(argument, location string) {
 			}
 		}
 	}
-	warnings, _, err := s.node.DescribeCoverage(s.T.Context(), s.GetPublished(), text, result.Matrix.Steps)
+	warnings, _, err = s.node.DescribeCoverage(s.T.Context(), s.GetPublished(), text, result.Matrix.Steps)
 	require.NoError(s.T, err)
 	if len(warnings) > 0 {
 		actual = append(actual, "incomplete")
 	}
-	require.Equal(s.T, strings.Fields(expected), slices.Compact(actual), "%s: %v", location, warnings)
+	return strings.Fields(steps), slices.Compact(actual), warnings
 }

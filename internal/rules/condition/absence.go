@@ -94,8 +94,8 @@ func applyBinaryOperator(node *parser.BinaryExpr, isLeft bool, effect, pointwise
 // alertReads describes a selector that names the series of alert rules, and can match those of a rule of the set.
 type alertReads struct {
 	isAlerts bool
-	// absenceDelay is Input.AbsenceDelay.
-	absenceDelay int64
+	// These are as in Input.
+	offsetDelay, absenceDelay int64
 }
 
 func describeAlertReads(set *ruleset.Set, reader *ruleset.Rule, input compiler.Input) (reads alertReads) {
@@ -106,10 +106,10 @@ func describeAlertReads(set *ruleset.Set, reader *ruleset.Rule, input compiler.I
 	for _, rule := range set.AlertsByID {
 		if rule.CanHaveAlerts(input.Matchers) {
 			reads.isAlerts, maxInterval = true, max(maxInterval, rule.StepInterval)
-			reads.absenceDelay = max(reads.absenceDelay, (rule.QueryOffset - reader.QueryOffset).Milliseconds())
+			reads.offsetDelay = max(reads.offsetDelay, (rule.QueryOffset - reader.QueryOffset).Milliseconds())
 		}
 	}
-	if input.WindowAge == input.MinAge { // The lookback repeats the last sample, which precedes the gap by one interval and a millisecond.
+	if reads.absenceDelay = reads.offsetDelay; input.WindowAge == input.MinAge { // The lookback repeats the last sample, which precedes the gap by one interval and a millisecond.
 		reads.absenceDelay += max(0, topology.LookbackDelta-maxInterval-1)
 	}
 	return reads

@@ -48,6 +48,8 @@ type Input struct {
 	// CanStartByAbsence is false unless IsAlerts. It reports that an open gap can add a row, from AbsenceDelay after its Due on.
 	CanStartByAbsence bool
 	AbsenceDelay      int64
+	// OffsetDelay is how long the query offsets of those alert rules keep their samples from the rule's steps.
+	OffsetDelay int64
 	// CanMissUnknownSeries reports that a series without any saved sample can change a row that others give.
 	CanMissUnknownSeries bool
 	// IsLowTotal reports that the rule compares the sum or the count of the selector with an upper bound.
@@ -148,7 +150,7 @@ func (r *Reader) readGroups(ctx context.Context, published topology.Published, p
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
 		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts, CanMissUnknownSeries: ages.canMissUnknownSeries(), IsLowTotal: ages.isLowTotal,
-		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
+		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, OffsetDelay: ages.offsetDelay, Reach: ages.reach,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey, QuietGaps: r.quietGaps,
 	}
 }

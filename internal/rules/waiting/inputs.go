@@ -56,12 +56,25 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		}
 		waits = append(waits, wait)
 	}
+	// The markers of the rules say nothing of a sender's series with the same alert name.
+	if index := slices.IndexFunc(found.gaps, isAwaitedOpenGap); i.IsAlerts && index >= 0 {
+		waits = append(waits, i.newRepeatedAlertWait(found.gaps[index].Due+i.OffsetDelay+i.Delay, math.MaxInt64))
+	}
 	if i.CanStartByAbsence {
 		// An alert lacks samples for as long as its rule holds it, and keeps its state meanwhile. The series of a sender have the usual timeout.
 		waits = i.appendAbsenceWait(waits, found, timeline.WaitIfAlertIsHeld, func(g gap) bool { return g.End == 0 })
-		waits = i.appendAbsenceWait(waits, found, timeline.WaitIfStarting, func(g gap) bool { return g.End == 0 && g.progressAt != timedOut })
+		waits = i.appendAbsenceWait(waits, found, timeline.WaitIfStarting, isAwaitedOpenGap)
 	}
 	return waits
+}
+
+func isAwaitedOpenGap(g gap) bool { return g.End == 0 && g.progressAt != timedOut }
+
+// newRepeatedAlertWait keeps the last sample of a series of ALERTS from starting a firing.
+func (i *trackedInput) newRepeatedAlertWait(from, through int64) timeline.Wait {
+	wait := newSilentWait(from, through, 0)
+	wait.NeedsBounds, wait.AllowsOmission = !i.Keys.Contains(topology.DefaultPartitionLabel), true
+	return wait
 }
 
 // appendAbsenceWait appends a wait from the step at which the series of the first counted gap leave the range of the selector.
@@ -123,9 +136,7 @@ func (in Inputs) AppendEndingWaits(waits []timeline.Wait, endTime int64) []timel
 			if endTime == ruleset.MinTime { // The time of the end is unknown.
 				through = math.MaxInt64
 			}
-			wait := newSilentWait(endTime+input.MinAge, through, 0)
-			wait.NeedsBounds, wait.AllowsOmission = !input.Keys.Contains(topology.DefaultPartitionLabel), true
-			waits = append(waits, wait)
+			waits = append(waits, input.newRepeatedAlertWait(endTime+input.MinAge, through))
 		}
 	}
 	return waits
