@@ -140,6 +140,7 @@ One file for each design decision: the problem, the options with their measureme
 - [overdue-inputs](overdue-inputs.md): Finding the overdue inputs of an alert
 - [corrected-alert-series](corrected-alert-series.md): Correcting `ALERTS`
 - [notifier](notifier.md): The notifier
+- [alert-histories](alert-histories.md): Random histories of alerts on real nodes
 - [recorded-points](recorded-points.md): One definition of a recorded point
 - [recorded-names](recorded-names.md): Queries over recorded names
 - [recorded-name-checks](recorded-name-checks.md): Checking a recorded name at the query's epoch
