@@ -25,4 +25,5 @@
 
 - **Rejected:** Listing Alertmanager's alerts after every start: a healthy cluster would then poll it without end. Cutting the late firing short: that releases the late alerts which it rightly inhibits. Letting its node post the other alert: the resent end of that alert's node would undo it.
 - **Tests:** Three more cases of the test above, and `TestPromptFiringOutlastsALateInhibitorThatHasEnded`.
-- **What remains:** The last case, if no rule of the prompt alert's node has such a late firing; `TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode` shows it. A failover forgets the pauses. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.
+- **The inhibitor of another node** still hid the last case, since only its own node knew of it. So the first rejected option was built after all, with limits: a node lists the suppressed alerts for 90 s after each start, and for as long as a late firing inhibits one of its own. It reads the whole list only for an inhibitor that it has not found prompt in the last minute. That costs a node with frequent starts one small `GET` every 5 s, and was not measured. See `TestPromptFiringOutlastsTheLateInhibitorOfAnotherNode`.
+- **What remains:** A failover forgets the pauses. Alertmanager names only one inhibitor, so an alert that another one rightly inhibited can page.

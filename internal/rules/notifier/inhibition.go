@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,14 +18,53 @@ import (
 // Late firings all begin now, so in Alertmanager they overlap alerts that they never overlapped, and those can inhibit them.
 // Only Alertmanager knows its inhibit rules, and the alerts of all nodes. So a node with late firings asks it what inhibits
 // them. If the true times of both would have let one page, that one stays firing until Alertmanager can page it.
-// While one of its late firings outlasts its end, the node does so for its prompt firings too.
+// Any node can have sent such an inhibitor, so a node does so for its prompt firings too: after each start, and while a late one inhibits them.
 
 const (
 	// maxExtendedDuration, in milliseconds, bounds such a firing from its posted start. Its inhibitor can last for maxLateDuration.
 	maxExtendedDuration = 2 * maxLateDuration
 	// listingIdleFactor is the least ratio of idle to busy time of the checks, since a list can be long.
 	listingIdleFactor = 9
+	// promptCheckDuration, in milliseconds, is how long a start, or the sight of a late inhibitor, makes the checks cover prompt firings.
+	promptCheckDuration = 90_000
 )
+
+// promptChecks limits the listings for prompt firings, which a healthy cluster has all the time. Its times are in Unix milliseconds.
+type promptChecks struct {
+	mutex sync.Mutex
+	until int64
+	// harmlessUntil holds, by fingerprint, the inhibitors that were not late when they were last listed.
+	harmlessUntil map[string]int64
+}
+
+func (c *promptChecks) extend(now int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.until = max(c.until, now+promptCheckDuration)
+}
+
+// prepareCheck reports whether prompt firings are covered, and returns the inhibitors that cannot delay their pages.
+func (c *promptChecks) prepareCheck(now int64) (isDue bool, harmless map[string]int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.harmlessUntil, func(_ string, until int64) bool { return until <= now })
+	return now < c.until, maps.Clone(c.harmlessUntil)
+}
+
+func (c *promptChecks) observeInhibitor(inhibitor *gettableAlert, now int64) {
+	if inhibitor.Annotations.Has(StartsAtAnnotation) || inhibitor.Annotations.Has(EndsAtAnnotation) {
+		if now < inhibitor.StartsAt.UnixMilli()+maxExtendedDuration {
+			c.extend(now)
+		}
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.harmlessUntil == nil {
+		c.harmlessUntil = map[string]int64{}
+	}
+	c.harmlessUntil[inhibitor.Fingerprint] = now + ResendInterval.Milliseconds()
+}
 
 // postedFiring is the last firing of an alert, which Alertmanager has with the start startsAt.
 type postedFiring struct {
@@ -48,21 +88,21 @@ func (s *sender) runInhibitionChecks(ctx context.Context) {
 }
 
 // listExtensibleFirings returns those that the Alertmanager has as firing and that can be extended, by the hash of their labels there.
-func (s *sender) listExtensibleFirings(now int64) map[uint64]postedFiring {
-	keys, hasEndedFiring := map[*Outbox][]serieskey.Hash{}, false
+func (s *sender) listExtensibleFirings(now int64, includesPrompt bool) map[uint64]postedFiring {
+	keys := map[*Outbox][]serieskey.Hash{}
 	for _, outbox := range s.notifier.listOutboxes() {
 		keys[outbox] = nil
 		outbox.mutex.Lock()
 		for key, shift := range outbox.log.Shifts {
 			if now < shift.StartsAt+maxExtendedDuration && (!shift.HasEnded || now < shift.FiringUntil) {
-				keys[outbox], hasEndedFiring = append(keys[outbox], key), hasEndedFiring || shift.HasEnded
+				keys[outbox], includesPrompt = append(keys[outbox], key), includesPrompt || shift.HasEnded
 			}
 		}
 		outbox.mutex.Unlock()
 	}
 	firings, builder := map[uint64]postedFiring{}, labels.NewBuilder(labels.EmptyLabels())
 	for outbox, listed := range keys {
-		if hasEndedFiring {
+		if includesPrompt {
 			listed = append(listed, outbox.config.Source.ListFiringKeys()...)
 		}
 		outbox.visitStates(s, listed, func(key serieskey.Hash, state *Change) {
@@ -78,14 +118,15 @@ func (s *sender) listExtensibleFirings(now int64) map[uint64]postedFiring {
 
 func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	now := s.notifier.config.GetClusterTime().UnixMilli()
-	firings, byInhibitor := s.listExtensibleFirings(now), map[string][]postedFiring{}
+	includesPrompt, harmless := s.promptChecks.prepareCheck(now)
+	firings, byInhibitor := s.listExtensibleFirings(now, includesPrompt), map[string][]postedFiring{}
 	if len(firings) == 0 || s.isFailing.Load() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err := s.visitAlerts(ctx, "active=false", func(listed *gettableAlert) error {
-		if firing, found := firings[listed.Labels.Hash()]; found && len(listed.Status.InhibitedBy) > 0 {
+		if firing, found := firings[listed.Labels.Hash()]; found && len(listed.Status.InhibitedBy) > 0 && (firing.isLate || harmless[listed.Status.InhibitedBy[0]] == 0) {
 			if firing.labels, firing.trueTimes = listed.Labels, listed.getTrueTimes(); !firing.isLate {
 				firing.startsAt = firing.trueTimes.startsAt
 			}
@@ -98,6 +139,9 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	}
 	root := s.readRootRoute(ctx)
 	return s.visitAlerts(ctx, "", func(inhibitor *gettableAlert) error {
+		if len(byInhibitor[inhibitor.Fingerprint]) > 0 {
+			s.promptChecks.observeInhibitor(inhibitor, now)
+		}
 		for _, firing := range byInhibitor[inhibitor.Fingerprint] {
 			timing, inhibitedUntil := root.findTiming(firing.labels), inhibitor.EndsAt.UnixMilli()
 			hasInhibitorEnded := inhibitor.getTrueTimes().endsAt != math.MaxInt64

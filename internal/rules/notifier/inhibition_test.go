@@ -106,8 +106,7 @@ func TestPromptFiringOutlastsALateInhibitorThatHasEnded(t *testing.T) {
 	}
 }
 
-// This is an expected failure: the warning should be sent again, with the end 1045(555).
-func TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode(t *testing.T) {
+func TestPromptFiringOutlastsTheLateInhibitorOfAnotherNode(t *testing.T) {
 	other, f := newFixture(t, 1, "Critical"), newFixture(t, 1, "Warning")
 	other.rules[0].toggleAlert("critical", 0, 240)
 	other.seconds.Store(500)
@@ -123,5 +122,27 @@ func TestPromptFiringEndsUnderTheLateInhibitorOfAnotherNode(t *testing.T) {
 	require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
 	f.rules[0].toggleAlert("warning", 555)
 	f.rules[0].outbox.ScheduleResend(f.config.GetClock().Add(ResendInterval))
-	require.Equal(t, []string{"warning 510..555"}, f.dispatchAt(555), "if the bug is fixed, expect the extension")
+	require.Equal(t, []string{"warning 510..555", "warning 510..1045(555)"}, f.dispatchAt(555))
+}
+
+func TestPromptFiringUnderAPromptInhibitorIsCheckedOnlyBriefly(t *testing.T) {
+	f := newFixture(t, 1, "Critical", "Warning")
+	target := f.alertmanagers[0]
+	f.rules[0].toggleAlert("critical", 0)
+	f.rules[1].toggleAlert("warning", 0)
+	f.Dispatch()
+	f.waitForDelivery(0)
+	target.listWarningAsInhibited("")
+	for _, test := range []struct {
+		seconds        int64
+		isDue          bool
+		inhibitorCount int
+	}{{5, true, 1}, {60, true, 1}, {200, false, 0}} {
+		f.seconds.Store(test.seconds)
+		require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
+		isDue, harmless := f.getSender(0).promptChecks.prepareCheck(f.getTime())
+		require.Equal(t, test.isDue, isDue)
+		require.Len(t, harmless, test.inhibitorCount)
+		require.Empty(t, f.takeDelivered(0))
+	}
 }

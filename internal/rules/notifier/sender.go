@@ -45,8 +45,9 @@ type sender struct {
 	stop       context.CancelFunc
 	logLimiter rate.Sometimes
 	// isFailing reports that the last request got no answer, or one that asks for a retry.
-	isFailing atomic.Bool
-	lanes     [laneCount]lane
+	isFailing    atomic.Bool
+	lanes        [laneCount]lane
+	promptChecks promptChecks
 }
 
 func (n *Notifier) startSender(endpoint *url.URL) *sender {
@@ -118,6 +119,9 @@ func (s *sender) logError(message string, attributes ...any) {
 
 func (s *sender) acknowledgeAlerts(posted []notification, outcome string) {
 	s.countNotifications(outcome, len(posted))
+	if slices.ContainsFunc(posted, func(sent notification) bool { return sent.isChange() && !sent.isEnd() }) {
+		s.promptChecks.extend(posted[0].sentAt)
+	}
 	for i := range posted {
 		posted[i].delivery.acknowledge(&posted[i])
 	}
