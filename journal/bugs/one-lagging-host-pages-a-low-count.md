@@ -43,7 +43,7 @@ The fix first made the last row of the table wait too, since any series can disp
 | The loaded host loses a scrape a minute, or is late itself | A later gap excluded it at all steps | The steps through the held one are evaluated apart |
 | A slow host joins a recorded filter, or a count is by `__name__` | The bound missed its row, so a low count paged falsely | The rows that the recording rule can give count. A group by name has no bounds |
 | `(count(up == 1) or vector(0)) < 50`, with all other hosts down | Only the rows of the count could be certain, so the page waited | Such an `or` had no bounds, until [it got better ones](low-total-behind-or-pages-falsely.md) |
-| A host is silent past the timeout, and then stays 2 minutes late | The disproved low sum never ended: a start within the notified firing was exempt, so it slid forward | Open, with an expected failure. Demanding that a moved start be certain was undone: it resolved a firing that the other hosts had since made true, until the slow one had caught up with that |
+| A host is silent past the timeout, and then stays 2 minutes late | The disproved low sum never ended: a start within the notified firing was exempt, so it slid forward | Open, with an expected failure. Demanding that a moved start be certain was undone: it resolved a firing that the other hosts had since made true, until the slow one had caught up with that. Evaluating the last complete step without the slow host does not tell those two histories apart either: it is true in both |
 
 So an average, a high sum of gauges, a ratio of rates and `histogram_quantile` can still start falsely while up to 2% of their series lag, though [no longer by their last samples](last-sample-of-a-lagging-host-starts-an-average.md). `known.txt` has the expected failure.
 No rule can fix that and page in time: the history in which the slow host's backlog disproves the start equals the one in which it does not, until that backlog arrives.

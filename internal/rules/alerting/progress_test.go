@@ -203,3 +203,18 @@ func TestReaderWaitsForAllAlertsOfARuleWhoseNodeDoesNotAnswer(t *testing.T) {
 	require.EqualValues(t, startStep, startSteps[0])
 	require.Greater(t, startSteps[1], startSteps[0], "if the bug is fixed, expect both starts at one step")
 }
+
+// This is an expected failure: each held step needs the written ALERTS of the one before.
+func TestHeldAlertOfARuleThatReadsItselfTakesAnEpochForEachStep(t *testing.T) {
+	const heldStepCount = 5
+	s := &scenario{Fixture: rulestest.NewFixture(t, ""), step: -1}
+	s.runCommand("rules", `{alert: Own, expr: 'heat > 7 or heat > 2 and on (instance) ALERTS{alertname="Own"}'}`, "")
+	s.runCommand("series", `heat{instance="a"} 0x3 9 5x20`, "")
+	s.runCommand("run", "4", "")
+	s.runCommand("pause", "heat", "")
+	s.runCommand("run", fmt.Sprint(4+heldStepCount), "")
+	s.runCommand("resume", "heat", "")
+	previousCount := s.node.evaluator.readerEpochCount
+	s.runStep(s.step + 1)
+	require.GreaterOrEqual(t, s.node.evaluator.readerEpochCount-previousCount, int64(heldStepCount), "if the bug is fixed, expect a few epochs for any number of steps")
+}
