@@ -63,6 +63,7 @@ const (
 
 	sectionVersion8
 	sectionArrivals
+	sectionWriteAges
 )
 
 // flagSection has no content. It is present if its flag is set.
@@ -94,6 +95,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionSelections:         selectionSection{&r.selections},
 		sectionUsualDelays:        usualDelaySection{r},
 		sectionCadences:           cadenceSection{r},
+		sectionWriteAges:          writeAgeSection{r},
 		sectionVersion8:           flagSection{&r.hasVersion8},
 		sectionArrivals:           arrivalSection{&r.selections.Arrivals},
 	}

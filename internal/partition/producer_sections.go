@@ -55,3 +55,12 @@ func (s cadenceSection) decode(decoder *wire.Decoder) {
 	s.replica.hasVersion7 = true
 	s.replica.producers.DecodeCadences(decoder)
 }
+
+// writeAgeSection is present in every checkpoint of a replica with hasVersion8.
+type writeAgeSection struct{ replica *Replica }
+
+func (s writeAgeSection) isEmpty() bool { return !s.replica.hasVersion8 }
+
+func (s writeAgeSection) encode(encoder *wire.Encoder) { s.replica.producers.EncodeWriteAges(encoder) }
+
+func (s writeAgeSection) decode(decoder *wire.Decoder) { s.replica.producers.DecodeWriteAges(decoder) }

@@ -65,6 +65,29 @@ func TestCheckpointKeepsCadencesFromVersion7(t *testing.T) {
 	}
 }
 
+func TestCheckpointKeepsWriteAgesFromVersion8(t *testing.T) {
+	for version, isKept := range map[topology.ClusterVersion]bool{topology.ClusterVersion7: false, topology.ClusterVersion8: true} {
+		directory := t.TempDir()
+		local := openTestReplica(t, directory, nil)
+		for index := range int64(20) {
+			offset := index * 10_000
+			request := newDefaultRequest(startTime + offset)
+			request.LiveWatermark = request.Watermark
+			require.Nil(t, applyCommand(local, EncodeEpochBarrier(version, topology.Epoch{Number: uint64(index + 1), Watermark: request.Watermark}, math.MinInt64, request)))
+			require.Nil(t, applySamples(local, testSample{"a", offset, 1}, testSample{"b", offset - 45_000, 1}))
+		}
+		var saved, restored wire.Encoder
+		local.producers.EncodeWriteAges(&saved)
+		snapshot, err := local.Checkpoint()()
+		require.NoError(t, err)
+		require.NoError(t, local.Close())
+		reopened := openTestReplica(t, directory, snapshot.Manifest)
+		reopened.producers.EncodeWriteAges(&restored)
+		require.Equal(t, isKept, bytes.Equal(saved.Bytes, restored.Bytes), "version %d", version)
+		require.Equal(t, isKept, reopened.hasVersion8)
+	}
+}
+
 func TestCheckpointKeepsUsualDelaysFromVersion6(t *testing.T) {
 	for version, expectedCount := range map[topology.ClusterVersion]int{topology.ClusterVersion5: 0, topology.ClusterVersion6: 1} {
 		directory := t.TempDir()

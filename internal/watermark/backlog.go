@@ -151,8 +151,9 @@ func (p *producer) getTimestampSpread() int64 {
 	return 0
 }
 
-// isPartOfNewestScrape reports whether write may come from an exporter that sets its own timestamps.
-// Such writes arrive with every scrape, so they do not show that a backlog is in transit.
+// isPartOfNewestScrape reports whether write may come from an exporter that sets its own timestamps, or from a gateway whose
+// series overtake each other. Such writes arrive with every scrape, so they do not show that a backlog is in transit.
 func (p *producer) isPartOfNewestScrape(write Write, servingTime int64) bool {
-	return p.newest.timestamp-write.Timestamp <= maxExporterTimestampAge && servingTime-p.newest.heardAt < batchDeadline
+	isIrregular := p.getPeriod() > int64(p.interval)*3/2
+	return p.newest.timestamp-write.Timestamp <= maxExporterTimestampAge && (isIrregular || servingTime-p.newest.heardAt < batchDeadline)
 }

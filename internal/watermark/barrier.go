@@ -23,6 +23,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 	p.recordStep(t.servingTime)
 	if request.LiveWatermark == 0 || t.isInHistory {
 		p.settleHistory(request.Watermark, t.servingTime)
+		p.resetDeadline(0, request.Clock, t.servingTime)
 	} else {
 		p.measureLag(request, t.longOutageAt)
 		if p.isPeriodic() && p.isLagging(request.Watermark) {
@@ -30,6 +31,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 		}
 	}
 	p.updateDelay(request, elapsed, t.servingTime, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
+	p.updateAges(request, elapsed, t.servingTime)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

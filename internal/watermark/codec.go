@@ -170,8 +170,8 @@ func (t *Tracker) DecodeUsualDelays(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		id, decoded := decoder.Uint64(), lateWrites{usualDelay: decoder.Varint(), interruptedAt: decoder.Varint()}
 		if index, found := t.indexes[id]; found {
-			decoded.assumeLateSeries()
 			t.producers[index].lateWrites = decoded
+			t.producers[index].assumeLateSeries()
 		}
 	}
 }
@@ -220,6 +220,35 @@ func (t *Tracker) DecodeCadences(decoder *wire.Decoder) {
 	}
 }
 
+// EncodeWriteAges appends the state of deadline.go. Only checkpoints of cluster version 8 have it.
+//
+//	writeAges = count (id delayedFrom delayedThrough usual deadline)*
+func (t *Tracker) EncodeWriteAges(encoder *wire.Encoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	encoder.Count(len(t.producers))
+	for index := range t.producers {
+		a := &t.producers[index].ages
+		encoder.Uint64(t.producers[index].id)
+		encodeVarints(encoder, a.delayedFrom, a.delayedThrough, a.usual, a.deadline)
+	}
+}
+
+// DecodeWriteAges must follow Decode. Errors are left in decoder.
+func (t *Tracker) DecodeWriteAges(decoder *wire.Decoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for range decoder.Count() {
+		index, found := t.indexes[decoder.Uint64()]
+		if !found {
+			decoder.Failf("the ages of writes are those of no tracked producer")
+			return
+		}
+		a := &t.producers[index].ages
+		a.delayedFrom, a.delayedThrough, a.usual, a.deadline = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
+	}
+}
+
 func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decoder) producer) {
 	for range decoder.Count() {
 		p := decode(decoder)
@@ -230,6 +259,7 @@ func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decod
 		p.isAwaited, p.hasMissedReturn = p.isInterrupted, !p.mayReturn(t.servingTime)
 		p.lateWrites.interruptedAt = t.clock
 		p.assumeCatchUp()
+		p.resetDeadline(0, t.clock, t.servingTime)
 		t.addProducer(p)
 	}
 }

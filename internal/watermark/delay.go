@@ -86,9 +86,24 @@ func (l *lateWrites) hasLateSeries() bool {
 	return l.usualDelay > 0 && (2*l.lateCount >= max(l.totalCount, 4) || 2*l.repeatedCount >= max(l.lateCount-1, 1))
 }
 
-// assumeLateSeries stands in for the counts that checkpoints lack before cluster version 7.
-func (l *lateWrites) assumeLateSeries() {
-	l.totalCount, l.lateCount, l.repeatedCount, l.isMixed = 1, 1, 1, true
+// assumeLateSeries stands in for the counts that checkpoints lack before cluster version 7. A usual delay is taken for that of
+// late series, unless the producer keeps a schedule in which scrapes are missing or incomplete, as late scrapes and slower queues leave it.
+func (p *producer) assumeLateSeries() {
+	interval := max(int64(p.interval), 1)
+	isRegular, hasMissingScrape := true, p.hasGap()
+	checkStep := func(step int64) {
+		isRegular = isRegular && min(step%interval, interval-step%interval) <= min(interval/20, sameScrapeSpan)
+		hasMissingScrape = hasMissingScrape || step > interval*3/2
+	}
+	for _, step := range p.steps {
+		checkStep(int64(step))
+	}
+	for index := range len(p.unsettled) + 1 {
+		checkStep(p.getScrape(index).timestamp - p.getScrape(index-1).timestamp)
+	}
+	if l := &p.lateWrites; !isRegular || !hasMissingScrape {
+		l.totalCount, l.lateCount, l.repeatedCount, l.isMixed = 1, 1, 1, true
+	}
 }
 
 // updateDelay is called at each barrier, elapsed after the previous one. isInterrupted is set for a long outage, and during a history load.
@@ -125,7 +140,9 @@ func (p *producer) updateMixedState(request Request, servingTime int64, isInterr
 
 // exceedsUsualDelay takes the timestamp of a write.
 func (p *producer) exceedsUsualDelay(timestamp int64) bool {
-	return p.newest.timestamp-timestamp > p.lateWrites.usualDelay+p.lateWrites.usualDelay/delayMarginDivisor
+	// The newest timestamp of a mixed producer varies, so a large delay can have an ordinary age.
+	hasUsualAge := p.lateWrites.isMixed && p.ages.delayedFrom != 0 && p.lastHeard-timestamp <= p.ages.usual
+	return !hasUsualAge && p.newest.timestamp-timestamp > p.lateWrites.usualDelay+p.lateWrites.usualDelay/delayMarginDivisor
 }
 
 // getOldestInTransit returns the timestamp from which samples may still arrive, as far as the writes into gaps show.
@@ -178,20 +195,25 @@ func (p *producer) getMixedDelayHold(request Request, servingTime int64) int64 {
 		return Unbounded
 	case p.isFarBehind(servingTime):
 		return hold
+	case p.hasRaisedLag(): // That may be chance, so it counts only as far as the faults explain it.
+		return max(hold, min(p.getOrderedBacklogHold(request), request.Clock))
 	default: // It ages the watermark only if the partition fails.
 		return max(hold, request.Clock)
 	}
 }
 
-// isFarBehind reports whether anything shows that the sender of a mixed producer has more queued than a short fault leaves:
-// a long fault, a pause, a write beyond the usual delay, or its lag. A usualLag of 0 is unknown.
+// isFarBehind reports whether the sender of a mixed producer has more queued than a short fault leaves, as shown by
+// a long fault, a pause, or a write beyond the usual delay.
 func (p *producer) isFarBehind(servingTime int64) bool {
-	l, c := &p.lateWrites, &p.catchUp
-	if c.isActive() && c.usualLag != 0 && c.lag-c.usualLag > lagTolerance {
-		return true
-	}
+	l := &p.lateWrites
 	hasExcess := l.excessEnd != 0 && servingTime < l.excessEnd+silenceTimeout
-	return p.hasBacklog() && (p.settled.timestamp < p.longFaultEnd || l.pauseEnd > p.settled.heardAt || hasExcess || c.isActive() && c.lag-c.usualLag > p.getLagVariation())
+	return p.hasBacklog() && (p.settled.timestamp < p.longFaultEnd || l.pauseEnd > p.settled.heardAt || hasExcess)
+}
+
+// hasRaisedLag reports whether a mixed producer has more than its usual lag. A usualLag of 0 is unknown.
+func (p *producer) hasRaisedLag() bool {
+	c := &p.catchUp
+	return c.isActive() && (c.usualLag != 0 && c.lag-c.usualLag > lagTolerance || p.hasBacklog() && c.lag-c.usualLag > p.getLagVariation())
 }
 
 // getLagVariation returns how far the producer's lag can vary while its sender is not behind.

@@ -17,6 +17,7 @@
 // An outage is a fault in which a partition takes no writes. gaps.go finds the samples that are missing,
 // backlog.go those that a fault may have delayed, catchup.go the producers that gain on the clock, delay.go
 // the series that are always late, cadence.go the usual pauses, and hold.go the watermark that still accepts their samples.
+// deadline.go bounds every hold.
 //
 // docs/epochs.md states the rules.
 package watermark

@@ -165,6 +165,7 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 	}
 	for index := range t.producers {
 		p := &t.producers[index]
+		p.resetDeadline(t.clock, request.Clock-age, t.servingTime)
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {

@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"cmp"
+	"flag"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +19,8 @@ const (
 	roundTime  = 250
 	scrapeSize = 500
 )
+
+var checkpointVersion = flag.Int("checkpoint-version", 8, "cluster version of the checkpoints from which simulated nodes restart, from 4 on")
 
 // sender models one producer and its remote-write queue, which retries until it is answered.
 type sender struct {
@@ -59,11 +62,15 @@ type fleet struct {
 	hidesOutage bool
 	// hasLegacyNodes is set for a cluster version below 4.
 	hasLegacyNodes bool
+	// checkpointVersion is otherwise the cluster version whose sections a restart keeps.
+	checkpointVersion int
 	// clockError is the cluster clock minus the true time.
 	clockError int64
 	// See Observation.
 	historyEnd, minWatermark int64
 	restore                  Restore
+
+	holdCheck holdCheck
 
 	progress    Progress
 	savedCount  int
@@ -74,7 +81,7 @@ type fleet struct {
 }
 
 func newFleet() *fleet {
-	f := &fleet{random: rand.New(rand.NewPCG(1, 2)), clock: startClock}
+	f := &fleet{random: rand.New(rand.NewPCG(1, 2)), clock: startClock, checkpointVersion: *checkpointVersion}
 	f.machine = NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{}, 0)
 	f.resetStatistics()
 	return f
@@ -149,7 +156,8 @@ func (f *fleet) stopCluster(duration int64) {
 // restoreTrackers replaces each tracker with its checkpoint.
 func (f *fleet) restoreTrackers() {
 	for i := range f.trackers {
-		var longFaults, catchUps, delays, cadences wire.Encoder
+		var longFaults, catchUps, delays, cadences, ages wire.Encoder
+		f.trackers[i].EncodeWriteAges(&ages)
 		f.trackers[i].EncodeCatchUps(&catchUps)
 		f.trackers[i].EncodeLongFaults(&longFaults)
 		f.trackers[i].EncodeUsualDelays(&delays)
@@ -157,8 +165,15 @@ func (f *fleet) restoreTrackers() {
 		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
 		if !f.hasLegacyNodes {
 			f.trackers[i].DecodeCatchUps(wire.NewDecoder(catchUps.Bytes))
+		}
+		if !f.hasLegacyNodes && f.checkpointVersion >= 6 {
 			f.trackers[i].DecodeUsualDelays(wire.NewDecoder(delays.Bytes))
+		}
+		if !f.hasLegacyNodes && f.checkpointVersion >= 7 {
 			f.trackers[i].DecodeCadences(wire.NewDecoder(cadences.Bytes))
+		}
+		if !f.hasLegacyNodes && f.checkpointVersion >= 8 {
+			f.trackers[i].DecodeWriteAges(wire.NewDecoder(ages.Bytes))
 		}
 		if len(longFaults.Bytes) > 0 {
 			f.trackers[i].DecodeLongFaults(wire.NewDecoder(longFaults.Bytes))
@@ -203,6 +218,7 @@ func (f *fleet) save(write Write) bool {
 		f.lateCount++
 	}
 	f.savedCount++
+	f.recordSavedWrite(write)
 	f.trackers[write.Producer%4].Observe(f.getNow(), []Write{write})
 	return true
 }
@@ -223,6 +239,7 @@ func (f *fleet) runRound() {
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}
+	f.checkHoldEnds()
 	if state.Watermark != request.Watermark {
 		f.closeDelays = append(f.closeDelays, f.getAge())
 	}

@@ -1,8 +1,6 @@
 package watermark
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,23 +31,6 @@ func TestSlowBacklogOfALateSeriesWithALongIntervalIsRefused(t *testing.T) {
 	f.stopCluster(12 * minute)
 	f.run(20 * minute)
 	require.True(t, f.refusedIDs[100], "unexpected pass")
-}
-
-// Six series have an interval of 5 minutes, and random delays of up to 500 s. The correct result is at most 30 s.
-func TestOneShortFaultAgesTheWatermarkBesideASparseGateway(t *testing.T) {
-	t.Parallel()
-	var maxAge int64
-	for seed := range uint64(3) {
-		f := newLiveFleet(4)
-		f.random = rand.New(rand.NewPCG(seed, 5))
-		s := f.addGateway(queueSender{id: 100, rate: 100, backoff: second}, 1, false)
-		s.interval, s.devices = 5*minute, slices.Repeat([]device{{jitter: 500 * second}}, 6)
-		f.run(40*minute + int64(seed)*37*second)
-		f.stopCluster(2 * second)
-		f.run(15 * minute)
-		maxAge = max(maxAge, f.maxAge)
-	}
-	require.Greater(t, maxAge, 2*minute, "unexpected pass")
 }
 
 // The correct result is at most a minute.

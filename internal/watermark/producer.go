@@ -33,6 +33,7 @@ type producer struct {
 	catchUp    catchUp
 	lateWrites lateWrites
 	cadence    cadence
+	ages       writeAges
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
 	recoveryEnd  int64
 	firstSeen    int64 // event time

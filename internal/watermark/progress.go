@@ -186,7 +186,7 @@ func (p *Progress) addHold(added *producer, request Request, now, servingTime in
 		if added.hasStoppedInHistory(now) {
 			slow = SlowProducers{Count: 1, OtherHold: added.getSharedHold(request, now)}
 		}
-	} else if hold != Unbounded && !hasUnrecordedFault && added.isSlow(request) {
+	} else if hold != Unbounded && !hasUnrecordedFault && (added.isSlow(request) || (hold < request.Clock && added.hasMissedDeadline(servingTime))) {
 		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
 	}
 	p.includeBounds(added.newest.timestamp, Unbounded, hold, slow)

@@ -1,6 +1,6 @@
 package watermark
 
-// SlowProducers summarizes the slow producers of a Progress; see producer.isSlow. It is zero if there are none.
+// SlowProducers summarizes the slow producers of a Progress; see producer.isSlow and deadline.go. It is zero if there are none.
 type SlowProducers struct {
 	Count int
 	// OtherHold is the lowest hold of the producers that are not slow.

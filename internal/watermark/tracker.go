@@ -87,6 +87,7 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 			continue
 		}
 		p.recordDelay(write, pause, t.clock, t.servingTime, len(t.faultHolds) > 0)
+		p.recordAge(write.Timestamp, pause, t.clock, t.servingTime)
 		p.cadence.recordWrite(write, pause, len(t.faultHolds) > 0)
 		p.resumeAfterPause(write.Timestamp, pause, t.servingTime)
 		t.observeSaved(p, write, now)
@@ -132,6 +133,9 @@ func (t *Tracker) recordSilentRefusal(write Write) {
 func (t *Tracker) startProducer(write Write, now int64) int {
 	p := newProducer(write, now, t.servingTime)
 	p.lastEntry = t.entryCount
+	if len(t.faultHolds) > 0 {
+		p.resetDeadline(0, t.clock, t.servingTime)
+	}
 	if entry, found := t.silent[p.id]; found {
 		p.interval, p.arrivalCount = entry.interval, periodicArrivalCount
 		delete(t.silent, p.id)
@@ -168,7 +172,7 @@ func (t *Tracker) releaseUnusedMemory() {
 	}
 }
 
-// CountProducers returns the number of tracked producers, each of which takes about 550 bytes.
+// CountProducers returns the number of tracked producers, each of which takes about 650 bytes.
 func (t *Tracker) CountProducers() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
