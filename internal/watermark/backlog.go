@@ -27,6 +27,7 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 		p.closeExpiredGaps(request, servingTime) // The gap of its absence may be outside the lateness window.
 	}
 	p.renewOlderGaps()
+	p.awaitEarlyScrape(request.Clock-served-outage, request.Clock, servingTime)
 	p.isInterrupted, p.isAwaited = true, true
 	p.catchUp.faultTime += served + outage
 	if !p.catchUp.hasFailed(request) {

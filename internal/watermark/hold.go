@@ -27,7 +27,28 @@ func (p *producer) getScrapeHold(request Request, now, servingTime int64) int64 
 	if p.hasConstantDelay(now) {
 		nextLimit = max(p.newest.timestamp+request.Lateness, nextLimit) // It is on schedule, so it needs no margin.
 	}
-	return min(hold, nextLimit)
+	return min(hold, nextLimit, p.getEarlyScrapeLimit(request, servingTime))
+}
+
+// maxBackoffFactor bounds the backoff of a sender by the time for which it has been refused. Doubling makes that 1.
+const maxBackoffFactor = 5
+
+// awaitEarlyScrape takes the cluster clock at the start and the end of a fault. The whole time to return after a
+// fault of seconds would age the watermark beside every producer that is near the end of the lateness window.
+func (p *producer) awaitEarlyScrape(start, end, servingTime int64) {
+	if !p.isAwaited || servingTime >= p.retryEnd {
+		p.retryFrom = start
+	}
+	p.retryEnd = servingTime + min(maxBackoffFactor*(end-p.retryFrom), maxHoldTimeout)
+}
+
+// getEarlyScrapeLimit returns the highest watermark that accepts a scrape ahead of the schedule, as after a restart
+// of the producer, if a fault has delayed it. It has the producer's lag, and was first sent during the fault.
+func (p *producer) getEarlyScrapeLimit(request Request, servingTime int64) int64 {
+	if !p.isAwaited || servingTime >= p.retryEnd {
+		return Unbounded
+	}
+	return request.getRefusalLimit(max(p.newest.timestamp, p.retryFrom-p.catchUp.lag))
 }
 
 // hasHoldingGap reports whether a sample is missing from a backlog, or from a producer that only a hold admits.

@@ -48,22 +48,42 @@ func TestQueueThatRetriesOutsideTheWindowIsRefused(t *testing.T) {
 	}
 }
 
-// The producer has an interval of 60 s and a delay of 540 s. Its sender retries 90 s after an outage of 20 s.
-func TestScrapeOfADelayedProducerIsProtectedOnlyNearItsSchedule(t *testing.T) {
-	t.Parallel()
-	for step, refusedCount := range map[int64]int{minute: 0, 10 * second: 1} {
-		f := newLiveFleet(8)
-		for range 6 {
-			f.run(minute)
-			f.save(Write{Producer: 100, Timestamp: f.clock - 9*minute, Samples: 1})
-		}
-		next := f.clock - 9*minute + step
-		f.run(5 * second)
-		f.stopCluster(20 * second)
-		f.run(90 * second)
-		f.save(Write{Producer: 100, Timestamp: next, Samples: 1})
-		require.Len(t, f.refusedIDs, refusedCount)
+// sendScrapeAfterOutage has a producer with an interval of 60 s and a delay of 540 s. Its next scrape is step after the last.
+func sendScrapeAfterOutage(step, outage, backoff int64, isPartial bool) (isRefused bool) {
+	f := newLiveFleet(8)
+	for range 6 {
+		f.run(minute)
+		f.save(Write{Producer: 100, Timestamp: f.clock - 9*minute, Samples: 1})
 	}
+	next := f.clock - 9*minute + step
+	f.run(5 * second)
+	if f.isDown[0] = isPartial; isPartial {
+		f.run(outage)
+	} else {
+		f.stopCluster(outage)
+	}
+	f.isDown[0] = false
+	f.run(backoff)
+	f.save(Write{Producer: 100, Timestamp: next, Samples: 1})
+	return len(f.refusedIDs) > 0
+}
+
+func TestEarlyScrapeOfADelayedProducerIsAcceptedAfterAShortFault(t *testing.T) {
+	t.Parallel()
+	for outage, backoff := range map[int64]int64{10 * second: 50 * second, 20 * second: 90 * second, 50 * second: 90 * second} {
+		for _, step := range []int64{minute, 30 * second, 10 * second} {
+			for _, isPartial := range []bool{false, true} {
+				require.False(t, sendScrapeAfterOutage(step, outage, backoff, isPartial), "step of %d s, outage of %d s, partial: %t", step/second, outage/second, isPartial)
+			}
+		}
+	}
+}
+
+// The other history is that of TestDelayedProducerWithALongIntervalDoesNotHoldTheWatermarkAfterAFault.
+func TestEarlyScrapeOfADelayedProducerIsRefusedAfterABackoffThatFarExceedsTheFault(t *testing.T) {
+	t.Parallel()
+	require.False(t, sendScrapeAfterOutage(minute, 2*second, 90*second, false))
+	require.True(t, sendScrapeAfterOutage(7*second, 2*second, 90*second, false))
 }
 
 func TestSecondSenderOfHistoryMustStartInTime(t *testing.T) {

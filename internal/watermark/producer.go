@@ -70,6 +70,8 @@ type producer struct {
 	trailingCount   uint8  // log entries that have continued trailing in order, up to periodicArrivalCount
 	trailingEntry   uint32 // the last of them
 	resumptionEnd   int64  // serving time until which a write belongs to those that have ended a pause
+	// An early scrape that was due from the cluster clock retryFrom on is awaited until the serving time retryEnd.
+	retryFrom, retryEnd int64
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
