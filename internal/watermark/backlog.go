@@ -121,7 +121,11 @@ func (p *producer) creditBacklogWrite(write Write, index int, gapLength, serving
 	pause := servingTime - max(p.creditedAt, p.getScrape(index).awaitedSince)
 	// What a batch delivers beyond maxCredit covers the pause before it.
 	if restored := max(pause, credit-maxCredit); 0 < restored && pause <= credit {
-		p.extendGapTimeouts(restored, p.getOldestInTransit(servingTime), servingTime)
+		minTimestamp := p.getOldestInTransit(servingTime)
+		if write.Timestamp > p.ages.delayedThrough { // Only the samples of a fault come in any order.
+			minTimestamp = max(minTimestamp, write.Timestamp-maxInterval)
+		}
+		p.extendGapTimeouts(restored, minTimestamp, servingTime)
 		p.heardAt = min(p.heardAt+restored, servingTime)
 	}
 	p.credit, p.creditedAt = int32(min(max(credit-pause, 0), maxCredit)), servingTime

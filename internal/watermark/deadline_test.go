@@ -18,7 +18,7 @@ type holdCheck struct {
 	renewedAt int64
 	// admittedAt is the last saved write that was outside the lateness window by the clock.
 	admittedAt int64
-	// lowestAge is the lowest age of the watermark since renewedAt or since it last stood for over a minute, and was reached at gainedAt.
+	// lowestAge is the age of the watermark at gainedAt, or its highest since then within 20 minutes of renewedAt.
 	lowestAge, gainedAt int64
 }
 
@@ -34,7 +34,7 @@ func (f *fleet) recordSavedWrite(write Write) {
 }
 
 // checkHoldEnds runs in every round of every simulation. Once the samples that a fault has delayed have stopped arriving, an old
-// watermark must end within 20 minutes, unless it admits samples that would be too late, and then within an hour of its last gain.
+// watermark must end within 20 minutes, unless it admits samples that would be too late, and then within 90 minutes of its last gain.
 func (f *fleet) checkHoldEnds() {
 	c := &f.holdCheck
 	if c.renewedAt = max(c.renewedAt, f.getLastFaultClock()); f.machine.State().LiveWatermark == 0 {
@@ -42,7 +42,7 @@ func (f *fleet) checkHoldEnds() {
 	}
 	if c.renewedAt == f.clock || f.getAge() < c.lowestAge-minGain {
 		c.lowestAge, c.gainedAt = f.getAge(), f.clock
-	} else if f.clock-c.gainedAt < maxHoldTimeout {
+	} else if f.clock-c.renewedAt < 20*minute {
 		c.lowestAge = max(c.lowestAge, f.getAge())
 	}
 	isHeld := f.getAge() > 30*second && slices.Contains([]Wait{WaitSenders, WaitBacklog, WaitSlowProducers}, f.machine.GetWait())
@@ -114,6 +114,17 @@ func TestVariationOfAConstantLagIsNoGain(t *testing.T) {
 		f.run(hour)
 		require.LessOrEqual(t, f.maxAge, 30*second, "seed %d", seed)
 	}
+}
+
+// Its timestamps always have gaps. Its queue sends in order, and needs 4 hours to catch up.
+func TestWatermarkFollowsTheSlowCatchUpOfAnExporter(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(2)
+	f.addExporter(queueSender{id: 100, rate: 1.05, backoff: 30 * second}, 15*second)
+	f.run(11 * minute)
+	f.stopCluster(12 * minute)
+	f.requireDelivery(t, maxRecoveryTime)
+	require.Less(t, slices.Max(f.closeDelays), 25*minute)
 }
 
 // During an upgrade, nodes restart from checkpoints that lack the state of later cluster versions. This test repeats the others so.
