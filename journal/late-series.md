@@ -90,7 +90,7 @@ Three nodes, with 20 kills of one node in 10 minutes. From the first on there ar
 
 ## Left
 
-One short fault can age the watermark by up to 194 s beside a gateway with six series, intervals of 2 to 5 minutes and irregular delays of 400 s or more, which 4df59eb5 did not: `TestOneShortFaultAgesTheWatermarkBesideASparseGateway`. Its lag varies by minutes, which probably looks like a sender that is behind.
+One short fault could age the watermark by up to 194 s beside a sparse gateway. [That was fixed later](bugs/irregular-producer-holds-the-watermark-for-good.md), with a deadline for every hold.
 
 A backlog at 1.05 times the clock's rate, of a producer with an interval of a minute or more, can go for 95 s without a write that exceeds the usual delay: `TestSlowBacklogOfALateSeriesWithALongIntervalIsRefused`. A delay within 30 s of the lateness window has only the hold of its gaps.
 

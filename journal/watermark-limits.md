@@ -12,9 +12,9 @@ In each row the contract demands a current watermark in the second history, and 
 | A sender is cut off for 575 s, and one queue retries a minute after the others | That queue's series have ended. panedb had no fault | `TestQueueThatRetriesOutsideTheWindowIsRefused` |
 | A series began during an outage, and none of it arrives within the time to return | It does not exist | `TestUnseenSeriesHasOnlyTheTimeToReturn` |
 | A second sender of history starts, or continues, after the others are current | It does not exist, or its producers have ended | `TestSecondSenderOfHistoryMustStartInTime` |
-| A producer is 9 minutes behind. After a fault of 20 s, it retries a scrape that is 50 s earlier than its schedule, 645 s after that timestamp | It keeps its schedule | `TestScrapeOfADelayedProducerIsProtectedOnlyNearItsSchedule` |
+| A producer is 9 minutes behind. It retries a scrape that is 53 s earlier than its schedule only 90 s after a fault of 2 s | It keeps its schedule | `TestEarlyScrapeOfADelayedProducerIsRefusedAfterABackoffThatFarExceedsTheFault` |
 
-The last producer was not current, so it is not owed the time to return. Giving it that anyway would age the watermark by up to its interval after every fault of seconds.
+The last producer was not current, so it is not owed the time to return. Giving it that anyway would age the watermark after every fault of seconds. It [has five times the length of the fault](bugs/early-scrape-of-a-delayed-producer.md).
 
 A producer that began during an outage is followed if its backlog comes oldest or newest first. In other orders the size of its scrapes is unknown, so its missing series are those of the third row.
 
