@@ -28,6 +28,8 @@ type seriesEnding struct {
 	labelCount int
 	// needsSuccessor skips the series that no other one of the selection replaces.
 	needsSuccessor bool
+	// markedSeries, if it is set, skips all unless one of those has a stale marker at the timestamp of that selection.
+	markedSeries *recentSelection
 }
 
 // maxConcurrentEndings bounds the partitions in which one request ends series at once.
@@ -100,7 +102,31 @@ func listEqualMatchers(set labels.Labels) (matchers []*labels.Matcher) {
 	return matchers
 }
 
+// removeUnmarkedEndings applies seriesEnding.markedSeries.
+func (s *Service) removeUnmarkedEndings(ctx context.Context, id topology.PartitionID, endings []seriesEnding) ([]seriesEnding, error) {
+	var conditional []*seriesEnding
+	var selections []recentSelection
+	for index := range endings {
+		if ending := &endings[index]; ending.markedSeries != nil {
+			conditional, selections = append(conditional, ending), append(selections, *ending.markedSeries)
+		}
+	}
+	err := s.readRecentSeries(ctx, id, selections, func(page []recentSeries) error {
+		for _, series := range page {
+			if index, hasSample := series.searchSamples(selections[series.selectionIndex].timestamp); hasSample && series.samples[index].state == stateEnded {
+				conditional[series.selectionIndex].markedSeries = nil
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(endings, func(ending seriesEnding) bool { return ending.markedSeries != nil }), err
+}
+
 func (s *Service) endSeries(ctx context.Context, id topology.PartitionID, endings []seriesEnding) error {
+	endings, err := s.removeUnmarkedEndings(ctx, id, endings)
+	if err != nil {
+		return err
+	}
 	selections := make([]recentSelection, len(endings))
 	for index := range endings {
 		selections[index] = endings[index].recentSelection

@@ -3,12 +3,14 @@ package ingest
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/topology"
@@ -213,4 +215,33 @@ func TestAgentsWithOneInstanceAreNotComparedInPairs(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(100<<20))
 	require.Len(t, listLiveSeries(cluster.listSamples(), 40_000), 3*agentCount-1)
+}
+
+// The retries of a Collector arrive in any order.
+func TestScrapesInAnyOrderLeaveOneSetOfSeriesAtATime(t *testing.T) {
+	const scrapeCount = 9
+	for seed := range uint64(60) {
+		random, cluster := rand.New(rand.NewPCG(seed, 8)), startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		var exports []string
+		var expected [][]string
+		for index, wasUp := int64(0), false; index < scrapeCount; index++ {
+			isUp, attributes, gauges := random.IntN(2) == 0, []string{"pid", "1"}, []string{"up=1", "workers=3"}
+			if !isUp {
+				attributes, gauges = nil, []string{"up=0"}
+			}
+			if expected = append(expected, append([]string{"target_info=1"}, gauges...)); wasUp && !isUp {
+				gauges = append(gauges, "workers")
+			}
+			exports, wasUp = append(exports, formatScrape(index*15_000, attributes, gauges...)), isUp
+		}
+		order := random.Perm(scrapeCount)
+		for _, index := range order {
+			labelChange{}.saveExports(cluster.nodes[0], exports[index])
+		}
+		samples := cluster.listSamples()
+		for index := range expected {
+			assert.Equal(t, expected[index], listLiveSeries(samples, int64(index)*15_000), "seed %d, scrape %d of %v in the order %v", seed, index, expected, order)
+		}
+		cluster.nodes[0].stop()
+	}
 }

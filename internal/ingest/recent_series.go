@@ -77,10 +77,10 @@ func (s *recentSeries) searchSamples(timestamp int64) (index int, isEqual bool) 
 	return slices.BinarySearchFunc(s.samples, timestamp, func(sample recentSample, target int64) int { return cmp.Compare(sample.timestamp, target) })
 }
 
-// findSuccessAfter returns the index of the first sample with stateNonzero after timestamp, or -1.
-func (s *recentSeries) findSuccessAfter(timestamp int64) int {
+// findSampleAfter returns the index of the first one with state after timestamp, or -1.
+func (s *recentSeries) findSampleAfter(timestamp int64, state sampleState) int {
 	for index, _ := s.searchSamples(timestamp + 1); index < len(s.samples); index++ {
-		if s.samples[index].state == stateNonzero {
+		if s.samples[index].state == state {
 			return index
 		}
 	}

@@ -54,12 +54,26 @@ func (s *Service) removeSteadySuccesses(ctx context.Context, id topology.Partiti
 	err = s.readRecentSeries(ctx, id, selections, func(page []recentSeries) error {
 		for index := range page {
 			if scrape := successes[page[index].selectionIndex]; labels.Equal(page[index].labels, scrape.labels) {
-				isSteady[scrape] = !resumesAt(&page[index], scrape.timestamp)
+				isSteady[scrape] = followsSuccess(&page[index], scrape.timestamp)
 			}
 		}
 		return nil
 	})
 	return slices.DeleteFunc(slices.Clone(scrapes), func(scrape *scrape) bool { return isSteady[scrape] }), err
+}
+
+// followsSuccess reports whether up has a value in the scrape before timestamp, by the shortest of its earlier gaps.
+func followsSuccess(up *recentSeries, timestamp int64) bool {
+	count, _ := up.searchSamples(timestamp)
+	if count < 2 || resumesAt(up, timestamp) {
+		return false
+	}
+	for index, gap := 1, timestamp-up.samples[count-1].timestamp; index < count; index++ {
+		if gap > (up.samples[index].timestamp-up.samples[index-1].timestamp)*3/2 {
+			return false
+		}
+	}
+	return true
 }
 
 func groupScrapes(scrapes []*scrape) (groups []*scrapeGroup) {

@@ -122,9 +122,9 @@ func (s *scrape) hasResourceOf(set labels.Labels) bool {
 // mayAffect is false if the state of up makes it of no interest to endFailures or endSuccess.
 func (s *scrape) mayAffect(up *recentSeries) bool {
 	if s.isUp {
-		return up.getStateAt(s.timestamp-1) == stateZero
+		return up.getStateAt(s.timestamp-1) == stateZero || up.findSampleAfter(s.timestamp, stateZero) >= 0
 	}
-	return s.hasMarker && up.getStateAt(s.timestamp-1) == stateNonzero || up.findSuccessAfter(s.timestamp) >= 0
+	return s.hasMarker && up.getStateAt(s.timestamp-1) == stateNonzero || up.findSampleAfter(s.timestamp, stateNonzero) >= 0
 }
 
 // endTargets passes end the endings that the scrapes of one partition imply.
@@ -186,6 +186,7 @@ func (s *scrape) describeResources(ups []recentSeries, infos map[string][]labels
 }
 
 // endFailures acts on every success of a replica, since the other replica can have kept own alive. Its markers end only itself.
+// It also ends own at a first failure that has arrived before s.
 func (s *scrape) endFailures(own *recentSeries, others []scrapedResource) (endings []seriesEnding) {
 	for _, other := range others {
 		// The labels that the write has added are in every series.
@@ -195,9 +196,26 @@ func (s *scrape) endFailures(own *recentSeries, others []scrapedResource) (endin
 				attributes.Del(label.Name)
 			}
 		})
-		if (s.sender != 0 || resumesAt(own, s.timestamp)) && other.getStateAt(s.timestamp-1) == stateZero && hasAttributes(s.attributes, attributes.Labels()) {
+		if !hasAttributes(s.attributes, attributes.Labels()) {
+			continue
+		} else if (s.sender != 0 || resumesAt(own, s.timestamp)) && other.getStateAt(s.timestamp-1) == stateZero {
 			endings = append(endings, s.newEnding(other.labels, s.timestamp, failureMetrics))
 		}
+		if next := other.findSampleAfter(s.timestamp, stateZero); next >= 0 && own.canEndAt(other.samples[next].timestamp) {
+			endings = append(endings, s.endAtLaterFailure(own, other.recentSeries, other.samples[next].timestamp)...)
+		}
+	}
+	return endings
+}
+
+// endAtLaterFailure does what the scrape of failed at failureTime would have done after s, provided that it had stale markers.
+func (s *scrape) endAtLaterFailure(own, failed *recentSeries, failureTime int64) []seriesEnding {
+	endings := []seriesEnding{s.newEnding(own.labels, failureTime)}
+	if next := own.findSampleAfter(failureTime, stateNonzero); next >= 0 {
+		endings = append(endings, s.newEnding(failed.labels, own.samples[next].timestamp, failureMetrics))
+	}
+	for index := range endings {
+		endings[index].markedSeries = new(s.newEnding(failed.labels, failureTime).recentSelection)
 	}
 	return endings
 }
@@ -222,13 +240,13 @@ func (s *scrape) endSuccess(own *recentSeries, others []scrapedResource) (ending
 	others = slices.DeleteFunc(others, func(other scrapedResource) bool { return !hasAttributes(other.attributes, s.attributes) })
 	isLive := func(other scrapedResource) bool { return other.getStateAt(s.timestamp-1) == stateNonzero }
 	liveIndex := slices.IndexFunc(others, isLive)
-	if liveIndex >= 0 && (!s.hasMarker || own.getStateAt(s.timestamp-1) == stateZero || slices.ContainsFunc(others[liveIndex+1:], isLive)) {
+	if liveIndex >= 0 && (!s.hasMarker || !s.hasFailed && own.getStateAt(s.timestamp-1) == stateZero || slices.ContainsFunc(others[liveIndex+1:], isLive)) {
 		return nil
 	} else if liveIndex >= 0 {
 		endings = append(endings, s.newEnding(others[liveIndex].labels, s.timestamp))
 	}
 	for _, other := range others {
-		if next := other.findSuccessAfter(s.timestamp); next >= 0 && own.getStateAt(other.samples[next].timestamp-1) == stateZero {
+		if next := other.findSampleAfter(s.timestamp, stateNonzero); next >= 0 && own.getStateAt(other.samples[next].timestamp-1) == stateZero {
 			endings = append(endings, s.newEnding(own.labels, other.samples[next].timestamp, failureMetrics))
 		}
 	}
