@@ -11,7 +11,7 @@ The watermark waits for refused senders, so a limit that waits for the watermark
 |---|---|---|---|
 | `--write-memory`, and its extension for forwarded writes | `write-overloaded` | The end of running writes, at the latest after `--write-timeout` per segment; the abort of slow uploads | No |
 | The node's memory budget | `memory-in-use` | The end of requests, eviction of caches and summaries, checkpoints | See below |
-| Identities of deltas | `write-window-full` | The watermark | Yes, so the writes that the watermark awaits are exempt, up to 512 MiB in a partition |
+| Identities of deltas | `write-window-full` | The watermark | Yes, so the writes that the watermark awaits are exempt, up to 896 MiB in a partition |
 | Ownerships of OTLP streams, and the state of pairs | `write-window-full` | The watermark | Yes, with the same exemption and no bound |
 | Checkpoints that are behind | `write-overloaded` | The next checkpoint | No |
 | Unapplied commands of a group or a node | `replication-overloaded` | Their application. Barriers are exempt | No |
@@ -40,4 +40,4 @@ Series become inactive by their time of arrival, whatever the watermark does.
 
 ## What remains
 
-A partition whose deltas reach 512 MiB refuses also the writes that the watermark awaits. `POST /api/v1/admin/watermark` ends that, and refuses their samples.
+A partition whose deltas reach 896 MiB refuses also the writes that the watermark awaits. `POST /api/v1/admin/watermark` ends that, and refuses their samples. The bound was 512 MiB, which left those writes 64 MiB after the newer ones had taken 448. They can need 10 minutes of room, since records are freed once in 5, so they now have 448 too. It cannot rise further while a manifest is one peer message of 1 GiB (`TestFullPartitionAdmitsTheDeltasThatAreAboutToBeTooLate`). No real partition was filled.

@@ -245,3 +245,14 @@ func TestScrapesInAnyOrderLeaveOneSetOfSeriesAtATime(t *testing.T) {
 		cluster.nodes[0].stop()
 	}
 }
+
+// This is an expected failure: the correct result has one up.
+func TestTargetThatFailsForOneReplicaHasBothValuesOfUp(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for round, gauges := range [][]string{{"up=1", "workers=3"}, {"up=0", "workers"}, {"up=0"}, {"up=0"}} {
+		attributes := []string{"pid", "1"}
+		labelChange{extraLabels: []string{"__replica__=a"}}.saveExports(cluster.nodes[0], formatScrape(int64(round)*15_000, attributes, "up=1", "workers=3"))
+		labelChange{extraLabels: []string{"__replica__=b"}}.saveExports(cluster.nodes[0], formatScrape(int64(round)*15_000+7000, attributes[:2-2*min(round, 1)], gauges...))
+	}
+	require.Subset(t, listLiveSeries(cluster.listSamples(), 53_000), []string{"up=0", "up=1"})
+}

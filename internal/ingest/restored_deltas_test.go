@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -24,6 +25,12 @@ func restoreAcrossMergeSwitch(t *testing.T, mode topology.ReplicaDeltas, send fu
 	for _, sendLive := range liveSends {
 		sendLive(target.nodes[0])
 	}
+	restoreCluster(t, source, target, mode, testNow+topology.LookbackDelta)
+	return target
+}
+
+func restoreCluster(t *testing.T, source, target *testCluster, mode topology.ReplicaDeltas, sourceMergeSwitch int64) {
+	target.nodes[0].service.config.GetReplicaDeltas = func() topology.ReplicaDeltas { return mode }
 	local, err := source.nodes[0].partitions.Get(0)
 	require.NoError(t, err)
 	reader, err := source.nodes[0].partitions.OpenCurrentReader(0, tenant.Anonymous)
@@ -37,7 +44,7 @@ func restoreAcrossMergeSwitch(t *testing.T, mode topology.ReplicaDeltas, send fu
 				states = append(states, SenderState{reader.Labels(ids[index]), encoded})
 			}
 		}
-		service.ConvertForeignIdentities(states, 0, testNow+topology.LookbackDelta)
+		service.ConvertForeignIdentities(states, 0, sourceMergeSwitch)
 		require.NoError(t, service.RestoreSenderStates(t.Context(), states, 0))
 	}
 	restoreStates(partition.Identities)
@@ -46,7 +53,6 @@ func restoreAcrossMergeSwitch(t *testing.T, mode topology.ReplicaDeltas, send fu
 		require.NoError(t, service.Append(t.Context(), samples, AppendOptions{Imported: true}))
 	}
 	restoreStates(partition.Elections)
-	return target
 }
 
 func TestRestoreAcrossTheMergeSwitchKeepsTheIntervalsOfAPair(t *testing.T) {
@@ -138,5 +144,26 @@ func TestUnequalDeltaWithTheIdentityOfASummedOneConflicts(t *testing.T) {
 		cluster.closeEpoch(watermark)
 		body := formatRequest(formatEqualDeltas("library", 0, 100, 1, 1))
 		require.Contains(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String(), ": 1 refused")
+	}
+}
+
+// This is an expected failure: the correct total is 2.
+func TestEqualMergedDeltaOfAPairAfterARestoreAcrossTheMergeSwitchIsLost(t *testing.T) {
+	points, change := listCustomerDeltas(2, 1), labelChange{extraLabels: []string{"customer=", "__replica__=a"}}
+	target := restoreAcrossMergeSwitch(t, topology.ForwardedDeltas, func(source *testNode) { require.Empty(t, change.sendPoints(source, points[0])) })
+	require.Empty(t, change.sendPoints(target.nodes[0], points[1]))
+	require.EqualValues(t, 1, target.sumValues("orders"))
+}
+
+func TestRestoreIntoAClusterBeforeItsMergeSwitchDoublesNoDelta(t *testing.T) {
+	points := listCustomerDeltas(3, 1)
+	for _, change := range []labelChange{{}, listRemovals("customer")["removal"]} {
+		source, target := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		target.layout.FoundingVersion, target.documents.values[topology.MergeSwitchDocument] = topology.ClusterVersion6, fmt.Append(nil, testNow+1000)
+		require.Empty(t, change.sendPoints(source.nodes[0], points...))
+		require.Empty(t, change.sendPoints(target.nodes[0], points[:2]...))
+		restoreCluster(t, source, target, topology.UndeclaredDeltas, 0)
+		require.Empty(t, change.sendPoints(target.nodes[0], points...))
+		require.EqualValues(t, 3, target.sumValues("orders"))
 	}
 }

@@ -167,3 +167,13 @@ func TestSuccessorsNeedNoFreeSeriesAtTheLabelSwitch(t *testing.T) {
 	require.Equal(t, []int{0, 0, 1}, []int{sendExport(0, limit), sendExport(15_000, limit), sendExport(30_000, limit+1)})
 	require.EqualValues(t, limit, sumLiveSeries(cluster.listSamples(), "m", testNow+15_000))
 }
+
+// This is an expected failure: the correct sum is 2.
+func TestNamedStreamEndsAnUnnamedOneAtTheLabelSwitch(t *testing.T) {
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster.finishUpgrade(0)
+	for index, scope := range []string{"library", "", "library"} {
+		cluster.nodes[0].savePoints(otlptest.Stream{Scope: otlptest.Scope{Name: scope}, Name: "m"}.NewPoint(testNow+int64(index)*1000, 1))
+	}
+	require.EqualValues(t, 1, sumLiveSeries(cluster.listSamples(), "m", testNow+2500))
+}

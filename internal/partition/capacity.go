@@ -20,9 +20,11 @@ var ErrWindowFull = errid.Define("write-window-full", errid.Unavailable)
 const (
 	// windowSharePercent of a node's memory budget is the share of deltas, and again that of the other state.
 	windowSharePercent = 20
-	// maxPartitionDeltaBytes keeps a manifest within one peer message. partitionDeltaShareBytes is the share of one partition.
-	maxPartitionDeltaBytes   = 512 << 20
+	// partitionDeltaShareBytes is the share of one partition. Beyond maxPartitionDeltaBytes, it takes only deltas that are about to be too late.
 	partitionDeltaShareBytes = 224 << 20
+	maxPartitionDeltaBytes   = 512 << 20
+	// maxAwaitedDeltaBytes leaves those as much room as the newer ones have, and keeps a manifest within one peer message.
+	maxAwaitedDeltaBytes = 4 * partitionDeltaShareBytes
 	// reservedDeltaBytes of maxPartitionDeltaBytes are left to the tenants within their part of that share.
 	reservedDeltaBytes = 32 << 20
 	// awaitedSpan, in milliseconds, is how far after the watermark, or after the start of the lateness window, a sample can hold the watermark.
@@ -51,7 +53,8 @@ func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
 		return exceedsNodeShare && deltaBytes > count*shareBytes || exceedsPartitionShare && partitionBytes > count*partitionDeltaShareBytes
 	}
 	isFull := partitionBytes > maxPartitionDeltaBytes || exceedsPartitionShare && partitionBytes > maxPartitionDeltaBytes-reservedDeltaBytes
-	if hasDeltas && (exceedsShares(1) && isAhead || exceedsShares(2) && oldestTime > r.GetOldestAcceptedTime()+awaitedSpan || isFull) {
+	canWait := oldestTime > r.GetOldestAcceptedTime()+awaitedSpan
+	if hasDeltas && (exceedsShares(1) && isAhead || (exceedsShares(2) || isFull) && canWait || partitionBytes > maxAwaitedDeltaBytes) {
 		return ErrWindowFull.Errorf("%w", replica.ErrOverloaded.Errorf(
 			"the OTLP deltas of the lateness window take %d bytes on this node, whose share is %d, and %d in partition %d, whose share is %d; "+
 				"retry later, export less often, raise --memory-limit or lower --max-lateness", deltaBytes, shareBytes, partitionBytes, r.id, partitionDeltaShareBytes))

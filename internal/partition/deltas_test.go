@@ -343,3 +343,18 @@ func TestFullDeltaMemoryAdmitsTheDeltasThatTheWatermarkAwaits(t *testing.T) {
 	}
 	require.NoError(t, machine.Close())
 }
+
+// The last case is an expected failure: the correct result admits the first delta.
+func TestFullPartitionAdmitsTheDeltasThatAreAboutToBeTooLate(t *testing.T) {
+	p := newPairTest(t)
+	p.advanceWatermark(0)
+	for sizeBytes, expected := range map[int64][]bool{maxPartitionDeltaBytes + 1: {true, false}, maxAwaitedDeltaBytes + 1: {false, false}} {
+		p.local.deltaCharge.sizeBytes.Store(sizeBytes)
+		for index, offset := range []int64{-590_000, -200_000} {
+			samples := newSamples(UsesVersion3, testSample{"0", offset, 1})
+			samples.Deltas = []DeltaTag{NewDeltaTag(1, 1)}
+			require.Equal(t, expected[index], p.local.CheckDeltaCapacity(nil, &samples) == nil, "%d bytes, offset %d", sizeBytes, offset)
+		}
+	}
+	p.local.deltaCharge.sizeBytes.Store(0)
+}

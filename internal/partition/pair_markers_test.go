@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
@@ -127,4 +128,35 @@ func TestMarkerOfAScrapeThatStartsASeriesWaitsForTheOtherSender(t *testing.T) {
 	p.send(0, listScrapes(1, 15_000, 0, 7, 9)...)
 	_, markers := p.finishSeries()
 	require.Empty(t, markers)
+}
+
+// This is an expected failure: the correct result has a marker in both orders.
+func TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape(t *testing.T) {
+	p := newVersion8PairTest(t)
+	marker, resumed := newMarker(1, 90_000), listScrapes(1, 15_000, 0, 11, 18)
+	other := slices.Concat(listScrapes(2, 15_000, 7_000, 6, 10), newMarker(2, 157_000), listScrapes(2, 15_000, 7_000, 14, 18))
+	var markerCounts []int
+	for _, backlog := range [][]delivery{slices.Concat(marker, other, resumed), slices.Concat(other, resumed, marker)} {
+		p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 6), listScrapes(2, 15_000, 7_000, 0, 6)...), nil)
+		p.send(0, backlog...)
+		_, markers := p.finishSeries()
+		markerCounts = append(markerCounts, len(markers))
+	}
+	require.Equal(t, []int{1, 0}, markerCounts)
+}
+
+// This is an expected failure: the correct result has no marker at either version.
+func TestMarkerFromBeforeClusterVersion3IsNotRetracted(t *testing.T) {
+	for flags, expectedCount := range map[store.Flags]int{0: 1, UsesVersion3: 0} {
+		p := newPairTest(t)
+		for _, sent := range slices.Concat(listScrapes(1, 15_000, 0, 0, 3), listScrapes(2, 15_000, 7_000, 0, 3), listScrapes(1, 15_000, 0, 3, 8), newMarker(1, 120_000)) {
+			samples := newSamples(flags, testSample{"0", sent.offset, map[bool]float64{false: float64(sent.sender), true: staleMarker}[sent.isMarker]})
+			samples.Senders = []SenderID{sent.sender}
+			applyCommand(p.local, new(WriteEncoder).EncodeNewSeries(&samples))
+		}
+		p.advanceWatermark(165_000)
+		p.send(0, listScrapes(2, 15_000, 7_000, 3, 12)...)
+		_, markers := p.finishSeries()
+		require.Len(t, markers, expectedCount, flags)
+	}
 }

@@ -11,3 +11,11 @@
 **Test.** `TestDroppedExemplarsAndStartTimestampsAreReported`.
 
 **Cost.** Not measured.
+
+## Remote write 2.0
+
+The assumption above was wrong for 2.0. Its specification (2.0-rc.4) forbids a success if exemplars are not written, and has the written counts for partial writes. Prometheus 3.16 counts as failed only what those headers lack, whatever the status, does not retry a 400, and logged an error for the 204 too. It sends exemplars only with `send_exemplars`, which is off by default.
+
+So a 2.0 request with exemplars now gets 400, `exemplars-not-stored`, with all its samples saved and counted. Version 1.0 has no such counts, so a 400 would make its senders report the samples as lost; it keeps 204. So do start timestamps: they are a field of a sample that is written, and the specification has no count for them.
+
+**Cost.** A 2.0 sender that ignores the headers reports such a batch as failed. No real sender was run against this.

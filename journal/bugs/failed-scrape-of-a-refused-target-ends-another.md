@@ -1,13 +1,20 @@
 # The failed scrape of a refused target ended another target
 
-- **Found by** a model's independent test, from reading. No release has this bug.
-- **How it showed:** Two Collectors scrape targets with one `job` and `instance`, and remove `otel_resource_hash`. The second gets `otlp-collision`. When its scrape failed, its `up` of 0 and its stale markers were saved in the series of the first, and its next success took them over.
-- **Cause:** A failed scrape lacks the labels of `target_info`, so nothing in it names its target. [An earlier fix](fixes-of-merged-streams-break-ordinary-use.md) took every failure for that of the owner of the series.
-- **Fix:** An ownership records that it has refused a sample, in two bits that expire after 5 to 10 minutes of the owner's samples. While one is set, a failed scrape is refused, as in release 4df59eb, and renews the record. A series without a sample of its owner for 5 minutes accepts it.
-- **Tests:** `TestFailureOfARefusedTargetEndsNoOther`, `TestFailedScrapeIsSavedAfterACollisionHasEnded`.
-- **Cost:** During a collision, the owner's own failures are refused too. The bits need cluster version 7.
+- **Found by** a model's independent tests, from reading and with a real Collector.
+- **How it showed,** always without `otel_resource_hash`:
 
-**Still open.**
+| Trigger | Effect |
+|---|---|
+| Two Collectors scrape targets with one `job` and `instance`, and the second fails | Its `up` of 0 and its stale markers were saved in the series of the first, and its next success took them over |
+| The same, but the second begins with the failure | The first fix did not cover that |
+| After one collision, the only target fails every few minutes | Each refusal renewed the record of the collision, so its `up` of 0 was refused for good |
+| A target's `target_info` changes between two successes, or retries deliver the new version before the failure | All its samples got `otlp-collision` for 5 minutes |
 
-- A second target that has no refused success yet, because it begins with a failure, is still taken for the first (`TestTargetThatBeginsWithAFailureTakesAnotherOver`). Its bytes are those of one target that fails and returns with another version. Release 4df59eb refused both.
-- A target whose `target_info` changes between two successful scrapes looks like a second target, and its gauges, which have no start time, are refused for 5 minutes (`TestTargetWhoseInfoChangesBetweenTwoScrapesIsRefused`). Accepting them was tried, and merged two targets silently.
+- **Cause:** A failed scrape lacks the labels of `target_info`, and a gauge has no start time, so nothing in a point names its target.
+- **First fix, in release 518354f:** An ownership records that it has refused a sample, in two bits that expire. While one was set, every failed scrape was refused.
+- **Fix:** A stream keeps its schedule, and a concurrent one has another. From cluster version 8 (`stream_schedule.go`), a sample with other removed labels continues a series if it comes a multiple of the interval after the last one, within 2%, or after two and a half intervals. The interval is the median gap of the stored samples. A refusal ends the first way, and a sample of the owner after a refusal ends both, since it shows two streams. A failure is the owner's if it is on that schedule, or if it has stale markers and nothing has collided: those follow a success.
+- **Failed attempts:** Accepting every changed `target_info` merged two targets silently. Ignoring start times let a stream that had started before the owner's first sample take over (`TestRestartedProcessContinuesASeriesWithRemovedLabels`). The schedule alone refused a first failure with stale markers but another phase (`TestFailedScrapeIsSavedAfterACollisionHasEnded`).
+- **Tests:** `TestTargetThatBeginsWithAFailureEndsNoOther`, `TestFailuresOfAnOwnerAreSavedDuringACollision`, `TestTargetWhoseInfoChangesKeepsItsSeries`, `TestTargetWithAnotherScheduleTakesOverOnlyFromAnOverdueOne`, `TestNewStreamOfAnExportDoesNotTakeOverFromALaterPoint`, `TestFailureOfARefusedTargetEndsNoOther`.
+- **Cost:** If a Collector restarts with another phase while its target is down, up to two failed scrapes are refused. A contested sample reads the timestamps of its series.
+
+**What stays.** A second target within 2% of the first one's phase has the bytes of that one. If its first success arrives before the owner's, it takes the series over, once, and the first is refused. If it fails, its `up` of 0 is saved.

@@ -19,5 +19,5 @@
 **Still open.**
 
 - The fixes of [failed scrapes](failed-scrape-of-a-refused-target-ends-another.md), [restores](restore-across-the-merge-switch-loses-identities.md), [gateways](gateway-with-a-new-pod-name-collides.md) and [split resends](unequal-delta-beside-a-sum-is-lost.md) left bugs of their own.
-- Each chunk of an oversized export is a write of its own. If over 17 chunks have deltas of one series and millisecond, the further ones get `sample-conflict`. Release 4df59eb refused the whole export.
+- Each chunk of an oversized export is a write of its own. If over 17 chunks had deltas of one series and millisecond, the further ones [got `sample-conflict`](aligned-requests-use-up-their-milliseconds.md). Release 4df59eb refused the whole export.
 - Merged deltas keep one identity each, so 10,000 a second fill the delta memory of a node of 512 MiB, which then answers 503. Release 4df59eb kept one for each sum, and doubled resends.

@@ -1,13 +1,9 @@
 # A gateway with a new pod name collided with its own streams
 
-- **Found by** a model's independent test, from reading. No release has this bug.
+- **Found by** a model's independent test, from reading. Release 518354f has this bug.
 - **How it showed:** Gateways add their `host.name` and `k8s.pod.name` to what they forward. Rules turn the first into the replica label, and remove both and `otel_resource_hash`. After a restart with a new pod name, a gateway's counters got `otlp-collision` for 5 minutes.
 - **Cause:** Release 4df59eb ignored all labels that are removed beside such a rule, which [merged the counters of two pods](successors-of-merged-streams-are-misjudged.md). Its fix ignored only the hash. A forwarded stream keeps its start time, so it did not count as a successor.
-- **Fix:** Beside such a rule, a removed `k8s_pod_name` is ignored too if the series keeps `instance`, which OpenTelemetry defines as unique for each producer.
-- **Rejected:** Equal start times do not show one stream, since two pods can have them. An immediate takeover gives concurrent pods a false counter reset.
-- **Test:** `TestGatewayWithANewPodNameContinuesTheStreamsOfAnInstance`.
-
-**Still open.** Nothing in a request says whether its pod is the producer or the gateway.
-
-- Without `instance`, or with another removed label that changes, the restart still costs 5 minutes (`TestGatewayWithANewPodNameCollidesWithoutAnInstance`). Release 4df59eb accepted it.
-- Beside such rules, pods that share an `instance` merge silently, as in release 4df59eb (`TestReplicaRuleMergesPodsWithOneInstance`). This is the cost of the fix.
+- **Failed attempt, in release 518354f:** Ignoring a removed `k8s_pod_name` if the series keeps `instance`. That merged pods that share an `instance` silently, and helped no series without one. Nothing in a request says whether its pod is the producer or the gateway.
+- **Fix:** From cluster version 8 the pod's name counts again, and a stream with the same start time [continues a series by its schedule](failed-scrape-of-a-refused-target-ends-another.md), whichever label has changed. The upgrade itself is such a change.
+- **Tests:** `TestGatewayWithANewPodNameContinuesItsStreams`, `TestRelayedStreamContinuesThroughAnUpgradeAndRestarts`, `TestReplicaRuleMergesNoPodsWithOneInstance`.
+- **Cost:** A stream with irregular timestamps has up to two points refused at such a change. If two gateways with one replica label forward a stream in turns, the points of one are refused.

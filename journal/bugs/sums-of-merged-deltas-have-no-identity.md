@@ -22,7 +22,7 @@
 
 **Found on the way.** An identity has 32 bits, so two of 10,000 merged deltas are equal in 1% of exports, and one was dropped. `resolveTagCollision` now gives the second another tag, within one part of a request. Within a sum the store cannot compare values, so a delta with a removed label has its values in its identity: another value adds up, where it got `sample-conflict`.
 
-**What stays.** Over 17 requests with new deltas of one series and millisecond are refused. A restore reports a conflict if a sender has first resent only a part of one of its sums.
+**What stays.** Over 17 requests with new deltas of one series and millisecond [were refused](aligned-requests-use-up-their-milliseconds.md). A restore reports a conflict if a sender has first resent only a part of one of its sums.
 
 ## The upgrade
 

@@ -1,0 +1,35 @@
+# Writes that no receiver can tell apart
+
+Each case is two histories in which panedb receives the same bytes at the same times from the same address, and whose correct answers differ. Any rule gives both one answer, so it is wrong in one.
+
+## Equal StatsD deltas in different requests
+
+The Collector's `statsd` receiver exports each client by itself, with no attribute that names it. Without a `batch` processor each is a request.
+
+| History | Requests | Correct total |
+|---|---|---|
+| Two clients count 1 in one interval | R, R | 2 |
+| One client counts 1. The reply to R is lost after panedb has sent it, and the Collector retries | R, R | 1 |
+
+OTLP/HTTP has no request ID, and no header of a retry. A sent reply proves no receipt, and a proxy hides which connection failed. The retry's delay is a setting of the sender, and a queue delays a second client's request as long. Refusing the second R with 400 loses the first history's delta explicitly, but reports a loss for each ordinary retry, and P1 requires a success for a saved sample. So panedb counts it once. The receiver's `ignore_host` removes the first history.
+
+## Equal deltas through different replicas
+
+The writes remove `instance`, and replica a delivers a delta of the instance x, and b one of y with the same interval, attributes and value.
+
+| History | Correct total |
+|---|---|
+| Two pods x and y each count 1, and a load balancer gives each export to one gateway | 2 |
+| One pod counts 1, and sends it to both gateways, or retries at the second. Each gateway sets `service.instance.id` to its own name, which is why the writes remove it | 1 |
+
+The same holds for any removed label. Earlier requests do not help in general: with one pod behind each gateway, or one pod behind both, every request can be equal in the two. The total is right if each replica relays all exports, or if the label that names the pod is kept. A setting that names the gateways' labels would tell them apart.
+
+## What is not proved
+
+These have no fix either, but a system with other formats could have one.
+
+| Bug | Why it stays |
+|---|---|
+| An unknown delta from before the kept identities is taken for a resend | It needs an identity beside each stored delta. [Two attempts](bugs/old-resent-delta-is-reported-as-lost.md) without that each refused ordinary resends or left the bug |
+| An upgraded cluster splits a bucket with and without `# TYPE` | It has stored both kinds of series, and [any rule on a line renames one](bugs/upgrade-renames-text-buckets.md) |
+| Rule markers of another cluster from before version 6 are read as the cluster's own | They are stored with the labels of its own, and no sample records its writer |
