@@ -66,7 +66,7 @@ func TestFormatsAgreeOnSeriesIdentity(t *testing.T) {
 	}{
 		{service.ServeRemoteWrite, "", version1, http.StatusNoContent},
 		{service.ServeRemoteWrite, "Application/X-Protobuf; proto=prometheus.WriteRequest", version1, http.StatusNoContent},
-		{service.ServeRemoteWrite, remoteWrite2ContentType, version2, http.StatusNoContent},
+		{service.ServeRemoteWrite, remoteWrite2ContentType, version2, http.StatusBadRequest}, // It has an exemplar.
 		{service.ServeTextImport, "application/x-www-form-urlencoded", []byte(`m{a="b"} 1.5`), http.StatusNoContent},
 		{service.ServeTextImport, "", fmt.Appendf(nil, "\ufeffm{a=\"b\"} 1.5 %d\r\n\r\n", testNow), http.StatusNoContent},
 		{service.ServeTextImport, openMetricsMediaType, fmt.Appendf(nil, "m{a=\"b\"} 1.5 %d\n# EOF\n", testNow/1000), http.StatusNoContent},

@@ -50,9 +50,13 @@ func TestClientLibrarySendsVersion2WithNativeHistograms(t *testing.T) {
 	require.NoError(t, err)
 	for range 2 {
 		written, err := client.Write(t.Context(), remote.WriteV2MessageType, newVersion2Request(now, 7))
-		require.NoError(t, err)
+		require.ErrorContains(t, err, "exemplars-not-stored")
 		require.Equal(t, []int{1, 2, 0}, []int{written.Samples, written.Histograms, written.Exemplars})
 	}
+	plain := newVersion2Request(now, 7)
+	plain.Timeseries[0].Exemplars = nil
+	_, err = client.Write(t.Context(), remote.WriteV2MessageType, plain)
+	require.NoError(t, err)
 	_, err = client.Write(t.Context(), remote.WriteV2MessageType, newVersion2Request(now, 8))
 	require.ErrorContains(t, err, "sample-conflict: 1 refused")
 
