@@ -61,6 +61,7 @@ timestamps in each partition, and further ones get 503 until it ends. A savepoin
 `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt` mixes late, early and resent samples, a recording rule whose name a client writes too,
 concurrent and repeated calls on two nodes, calls without a quorum, partitions that are down, and forced recoveries. 700 seeds pass.
 It has since got two tenants, calls on a node that is cut off, and restores, after which the clients go on with the new cluster. Those showed [one bug](bugs/repetition-after-a-restore-is-a-new-deletion.md).
+One of 1,500 seeds also had a savepoint in the millisecond of a call and before it, which the repair after a forced recovery took for its own; that now needs a later one.
 Its restore calls the rules' part of one and copies the samples itself; `TestRestoredClusterFollowsItsSourceThroughRandomHistories` runs the real command.
 
 `TestDeletionsOfANamedTenant` and `TestDeletionAndRetentionOfANamedTenant` run the other tests of deletion and retention again for a named tenant, in one process and on real nodes. They found no bug.

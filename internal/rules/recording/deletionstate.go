@@ -63,6 +63,8 @@ type Deletion struct {
 	IsPartlyInstalled bool `json:"isPartlyInstalled,omitempty"`
 	// HeldUntil is the clock from which later steps that cannot read it are stored. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
+	// GuardsAlerts is set if the partitions list the clients' samples of ALERTS for findEndedAlerts. It needs topology.ClusterVersion8.
+	GuardsAlerts bool `json:"guardsAlerts,omitempty"`
 	// PartialEnd, unless it is 0, means that a partition has spared selected samples, and is the end of a new call that removes them. It needs topology.ClusterVersion8.
 	PartialEnd int64 `json:"partialEnd,omitempty"`
 }
@@ -214,7 +216,7 @@ func (s *deletionState) appendRestored(restored Deletion, epochNumber uint64) er
 func (s *deletionState) addWithUnreadPart(added Deletion, unreadSelectors []string, epochNumber uint64, now int64) error {
 	if len(unreadSelectors) > 0 && !added.IsDue && !s.isCommitted(added.getKey(), now) {
 		next, unread := *s, added
-		unread.Selectors, unread.PendingFrom, unread.IsDue = unreadSelectors, math.MaxInt64, true
+		unread.Selectors, unread.PendingFrom, unread.IsDue, unread.GuardsAlerts = unreadSelectors, math.MaxInt64, true, false
 		delete(s.Results, unread.getKey())
 		if next.addDeletion(unread, epochNumber, now) == nil && next.addDeletion(added, epochNumber, now) == nil {
 			*s = next
