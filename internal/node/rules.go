@@ -83,7 +83,7 @@ func (n *Node) createRules() (err error) {
 		Logger:           n.config.Logger,
 	}
 	watch := &recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
-	n.rules, err = ruler.New(ruler.Config{Config: config, Tenants: n.tenants, Watch: watch, CoreCount: n.workerCount})
+	n.rules, err = ruler.New(ruler.Config{Config: config, Tenants: n.tenants, Watch: watch, EraseTiles: n.summaries.GetTileStore().EraseTiles, CoreCount: n.workerCount})
 	return err
 }
 

@@ -110,7 +110,7 @@ func (s *Store) needsTile(tile Tile) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, found := s.findEntry(tile.Key)
-	return !found || tile.supersedes(s.entries[tile.Grid][position].Tile)
+	return !s.isErased(tile) && (!found || tile.supersedes(s.entries[tile.Grid][position].Tile))
 }
 
 func (s *Store) serveOffer(request *wire.Decoder, reply *wire.Encoder) {

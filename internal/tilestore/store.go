@@ -30,6 +30,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/rpc"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -65,6 +66,8 @@ type Store struct {
 	tileCount             int
 	usedBytes, limitBytes int64
 	sweptAt               time.Time
+	// minEpochs holds the arguments of EraseTiles, by Grid.Tenant.
+	minEpochs map[uint64]uint64
 	// uncopied holds the entries that await copyTiles, by their peer.
 	uncopied map[topology.NodeID][]*entry
 }
@@ -89,7 +92,7 @@ func Open(config Config) *Store {
 	}
 	s := &Store{
 		config: config, account: config.Budget.NewAccount("tile-store", budget.ClassRead), tasks: syncutil.NewTaskGroup(),
-		jobs: make(chan job, maxJobCount), entries: map[Grid][]*entry{}, uncopied: map[topology.NodeID][]*entry{},
+		jobs: make(chan job, maxJobCount), entries: map[Grid][]*entry{}, uncopied: map[topology.NodeID][]*entry{}, minEpochs: map[uint64]uint64{},
 	}
 	s.metrics = newMetrics(config.Registerer, s)
 	if err := s.indexFiles(); err != nil {
@@ -233,7 +236,7 @@ func (s *Store) Write(tile Tile, payload []byte) {
 
 // writeFile adds a file of which peer, unless it is 0, has a copy.
 func (s *Store) writeFile(tile Tile, data []byte, peer topology.NodeID) (isWritten bool) {
-	if !s.fitsBudget(int64(len(data))) || s.tasks.GetContext().Err() != nil {
+	if !s.fitsBudget(int64(len(data))) || s.checkErased(tile) || s.tasks.GetContext().Err() != nil {
 		return false
 	}
 	if err := os.WriteFile(s.getPath(tile), data, 0o600); err != nil {
@@ -243,6 +246,9 @@ func (s *Store) writeFile(tile Tile, data []byte, peer topology.NodeID) (isWritt
 		return false
 	}
 	s.addEntry(tile, int64(len(data)), peer)
+	if s.checkErased(tile) { // A concurrent EraseTiles can have missed it.
+		s.Remove(tile)
+	}
 	return true
 }
 
@@ -279,4 +285,28 @@ func (s *Store) Remove(tiles ...Tile) {
 		s.mutex.Unlock()
 		s.deleteFile(tile)
 	}
+}
+
+// EraseTiles deletes the results of a tenant from before the epoch minEpoch, also those that arrive later.
+func (s *Store) EraseTiles(id tenant.ID, minEpoch uint64) {
+	s.mutex.Lock()
+	isNew := minEpoch > s.minEpochs[id.Hash()]
+	if isNew {
+		s.minEpochs[id.Hash()] = minEpoch
+	}
+	s.mutex.Unlock()
+	if isNew {
+		s.Remove(s.SelectTiles(s.isErased)...)
+	}
+}
+
+// isErased requires the mutex.
+func (s *Store) isErased(tile Tile) bool {
+	return tile.Epoch < s.minEpochs[tile.Tenant] && !tile.HasKind(DemandKind)
+}
+
+func (s *Store) checkErased(tile Tile) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isErased(tile)
 }

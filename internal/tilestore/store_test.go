@@ -178,3 +178,21 @@ func TestTileIsReservedBeforeItIsDecompressed(t *testing.T) {
 	})
 	require.Zero(t, s.account.GetUsedBytes())
 }
+
+func TestErasureRemovesOnlyTheEarlierResultsOfItsTenant(t *testing.T) {
+	directory := t.TempDir()
+	s, parts := openTestStore(t, directory, "a"), SplitSteps(testSteps)
+	kept := []Tile{
+		testGrid.NewTile(parts[0], 5, 0), NewGrid(tenant.MustParse("other"), testGrid.Node, testSteps).NewTile(parts[0], 4, 0),
+		NewSnapshotGrid(DemandKind, 0, 1).NewSnapshot(1, 0, 4, 0),
+	}
+	for _, tile := range append(kept, testGrid.NewTile(parts[1], 4, 0)) {
+		s.Write(tile, []byte("payload"))
+	}
+	s.EraseTiles(tenant.Anonymous, 5)
+	s.Write(testGrid.NewTile(parts[2], 4, 0), []byte("payload"))
+	require.ElementsMatch(t, kept, s.SelectTiles(func(Tile) bool { return true }))
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, files, len(kept))
+}

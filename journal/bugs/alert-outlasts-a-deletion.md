@@ -12,7 +12,7 @@
 - **Left:**
   - With `keep_firing_for` the alert does fire, as in Prometheus, and a rule must mean the same here. Its `ALERTS` cannot both exist and lack the label.
   - A step that is being written during a deletion that waits for no rule. It needs conditional writes, as for recorded points; those were not built.
-  - A deletion that a restore has begun, or that has waited for over 15 minutes beyond the lateness window.
+  - A deletion that a restore has begun, or that a failing rule has held long after its steps were settled.
 - **Remedy:** a second deletion, once the alert has ended.
 - **Test:** `TestEndOfAPendingDeletionRemovesTheAlertsThatItsSamplesHaveProlonged`. `TestAlertThatOutlastsADeletionWritesItsLabelsAgain` is an expected failure for the first two.
 - **Cost:** two reads at the end of a pending deletion, in a tenant with alert rules.

@@ -39,7 +39,8 @@ func listExtensionsWithText(t *testing.T, directory, text string) (extensions []
 	return extensions
 }
 
-func TestDeletedLabelStaysInTilesAndIndexFiles(t *testing.T) {
+// The tiles are a regression test.
+func TestDeletedLabelStaysInIndexFiles(t *testing.T) {
 	t.Parallel()
 	const secret, hour = "leaked-password", int64(3_600_000)
 	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1, "placement": "maintain-all", "epoch-retention": "2s"})
@@ -50,9 +51,12 @@ func TestDeletedLabelStaysInTilesAndIndexFiles(t *testing.T) {
 	}
 	harness.Import(t, node.URL, text.String())
 	harness.Query(t, node.URL, "load", end)
-	harness.WaitUntil(t, func() error {
+	queryPanel := func() {
 		form := url.Values{"query": {"sum by (user) (rate(load[5m]))"}, "start": {harness.FormatTime(end - 2*hour)}, "end": {harness.FormatTime(end)}, "step": {"15"}}
-		if harness.GetData(t, node.URL, "/api/v1/query_range", form, new(any)); !slices.Contains(listExtensionsWithText(t, node.DataDirectory(), secret), ".tile") {
+		harness.GetData(t, node.URL, "/api/v1/query_range", form, new(any))
+	}
+	harness.WaitUntil(t, func() error {
+		if queryPanel(); !slices.Contains(listExtensionsWithText(t, node.DataDirectory(), secret), ".tile") {
 			return errors.New("no tile has the label")
 		}
 		return nil
@@ -63,6 +67,9 @@ func TestDeletedLabelStaysInTilesAndIndexFiles(t *testing.T) {
 		harness.WaitReady(t, node)
 	}
 	restartNode()
+	for range 3 { // The label is in memory too.
+		queryPanel()
+	}
 	harness.WaitUntil(t, func() error {
 		form := url.Values{"match[]": {fmt.Sprintf("{user=%q}", secret)}, "immediate": {"true"}}
 		reply, err := harness.Send(http.MethodPost, node.URL+"/api/v1/admin/tsdb/delete_series?"+form.Encode(), "", "Authorization", "Bearer "+cluster.AdminToken)
@@ -71,7 +78,14 @@ func TestDeletedLabelStaysInTilesAndIndexFiles(t *testing.T) {
 		}
 		return err
 	})
+	harness.WaitUntil(t, func() error {
+		if queryPanel(); slices.Contains(listExtensionsWithText(t, node.DataDirectory(), secret), ".tile") {
+			return errors.New("a tile has the label")
+		}
+		return nil
+	})
 	restartNode()
 	extensions := listExtensionsWithText(t, node.DataDirectory(), secret)
-	expectBug(t, [2]bool{}, [2]bool{true, true}, [2]bool{slices.Contains(extensions, ".tile"), slices.Contains(extensions, ".index")})
+	require.NotContains(t, extensions, ".tile")
+	expectBug(t, false, true, slices.Contains(extensions, ".index"))
 }

@@ -17,12 +17,15 @@ func (s *Service) runDeletions(ctx context.Context) {
 	s.VisitQuietEpochs(ctx, func(published topology.Published) { s.continueDeletions(ctx, published) })
 }
 
-// continueDeletions saves this node's failed calls, and advances the pending deletions on one node. The next epoch repeats it after an error.
+// continueDeletions saves this node's failed calls, erases its tiles, and advances the pending deletions on one node. The next epoch repeats it after an error.
 func (s *Service) continueDeletions(ctx context.Context, published topology.Published) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
 	if len(s.getFailedCalls().listCalls())+len(s.getFailedReports().listCalls()) > 0 {
 		_ = s.updateDeletions(ctx, func(*deletionState) error { return nil })
+	}
+	for owner, minEpoch := range s.deletions.getValue().TileEpochs {
+		s.EraseTiles(tenant.FromLabelValue(owner), minEpoch)
 	}
 	needsRepair := s.needsRepair(s.deletions.getValue())
 	if len(s.deletions.getValue().Pending) == 0 && !needsRepair || s.CountPrecedingNodes() > 0 {

@@ -63,6 +63,8 @@ type Deletion struct {
 	IsPartlyInstalled bool `json:"isPartlyInstalled,omitempty"`
 	// HeldUntil is the clock from which later steps that cannot read it are stored. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
+	// ErasesTiles is set by a call with immediate=true. It needs topology.ClusterVersion8.
+	ErasesTiles bool `json:"erasesTiles,omitempty"`
 	// GuardsAlerts is set if the partitions list the clients' samples of ALERTS for findEndedAlerts. It needs topology.ClusterVersion8.
 	GuardsAlerts bool `json:"guardsAlerts,omitempty"`
 	// PartialEnd, unless it is 0, means that a partition has spared selected samples, and is the end of a new call that removes them. It needs topology.ClusterVersion8.
@@ -93,6 +95,8 @@ type deletionState struct {
 	// FailedCalls, and ReportTimes, the clock at the newest replies with status 204, have the same keys. Both need topology.ClusterVersion6.
 	FailedCalls map[string]failedCall `json:"failedCalls,omitempty"`
 	ReportTimes map[string]int64      `json:"reportTimes,omitempty"`
+	// TileEpochs holds, by Deletion.Tenant, the first epoch without the samples of its last deletion with ErasesTiles.
+	TileEpochs map[string]uint64 `json:"tileEpochs,omitempty"`
 	// The steps after the boundaries of an epoch before BoundaryEpoch may have lost their inputs.
 	BoundaryEpoch uint64 `json:"boundaryEpoch"`
 	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
@@ -167,7 +171,7 @@ func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int6
 	}
 	for index := range s.Pending {
 		if joined := &s.Pending[index]; added.IsDue && joined.UnconfirmedBy == 0 && joined.getKey() == added.getKey() {
-			joined.IsDue, s.BoundaryEpoch = true, max(s.BoundaryEpoch, epochNumber)
+			joined.IsDue, joined.ErasesTiles, s.BoundaryEpoch = true, added.ErasesTiles, max(s.BoundaryEpoch, epochNumber)
 		}
 	}
 	return nil
@@ -259,6 +263,7 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 		isApplied := slices.Contains(progress.applied, pending.ID)
 		if isApplied {
 			s.setPartialEnd(*pending)
+			s.raiseTileEpoch(*pending, progress.epoch.Number)
 			if results[pending.getKey()] = now; progress.keepsUnreported && (!pending.IsRestored || progress.keepsRestored) {
 				unreported = append(unreported, *pending)
 			}
@@ -292,6 +297,15 @@ func (s *deletionState) markPartial(ids []uint64) {
 		if mark(&s.Unreported[index]) {
 			s.setPartialEnd(s.Unreported[index])
 		}
+	}
+}
+
+func (s *deletionState) raiseTileEpoch(applied Deletion, epochNumber uint64) {
+	if applied.ErasesTiles {
+		if s.TileEpochs == nil {
+			s.TileEpochs = map[string]uint64{}
+		}
+		s.TileEpochs[applied.Tenant] = max(s.TileEpochs[applied.Tenant], epochNumber)
 	}
 }
 

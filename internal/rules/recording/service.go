@@ -27,6 +27,8 @@ type Service struct {
 	Deleter Deleter
 	// GetTenantService returns the Service of another tenant on this node. It is set together with Deleter.
 	GetTenantService func(tenant.ID) *Service
+	// EraseTiles is tilestore.Store.EraseTiles. It may be replaced before StartRecording.
+	EraseTiles func(id tenant.ID, minEpoch uint64)
 	// Watch is shared by the Services of a node. It may be replaced before the first read.
 	Watch   *Watch
 	metrics metrics
@@ -76,7 +78,7 @@ type metrics struct {
 func New(env *ruleeval.Environment) *Service {
 	config := env.Config
 	s := &Service{
-		Environment: env, Watch: &Watch{}, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
+		Environment: env, EraseTiles: func(tenant.ID, uint64) {}, Watch: &Watch{}, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
 		start:          document[ruleset.StartDocument]{cluster: config.Cluster, key: ruleset.StartDocumentKey},
 		deletions:      document[deletionState]{cluster: env.SharedCluster, key: deletionsKey},
 		deletionLog:    document[deletionLog]{cluster: config.Cluster, key: deletionLogKey},

@@ -39,6 +39,8 @@ type Config struct {
 	Tenants Tenants
 	// Watch is shared by all tenants.
 	Watch *recording.Watch
+	// EraseTiles, unless it is nil, is that of recording.Service.
+	EraseTiles func(id tenant.ID, minEpoch uint64)
 	// CoreCount is the number of the node's evaluation workers.
 	CoreCount int
 }
@@ -102,6 +104,9 @@ func (r *Ruler) newMember(id tenant.ID) (m *member, err error) {
 	config.Summaries = meteredSummaries{config.Summaries, m.meter}
 	if m.Service, err = rules.New(config); err == nil {
 		m.Watch, m.GetTenantService = r.config.Watch, func(other tenant.ID) *recording.Service { return r.getMember(other).Service.Service }
+		if r.config.EraseTiles != nil {
+			m.EraseTiles = r.config.EraseTiles
+		}
 	}
 	return m, err
 }
