@@ -204,18 +204,17 @@ func TestRecentBytesLeaveOutOldBlocks(t *testing.T) {
 func TestSmallCheckpointOverTheSizeLimitExpiresAWholeBlock(t *testing.T) {
 	const blockCount, samplesPerBlock = 5, 2_000
 	s := openTestStore(t, Options{})
-	ids := s.createHost("host", 16)
+	s.compactionPhase = 5 // The first merge takes 7 blocks.
+	ids, newestTime := s.createHost("host", 4), testStartTime+blockCount*30*24*60*minute
+	s.advance(newestTime - 1)
 	for block := range int64(blockCount) {
 		s.importSeriesMajor(ids, listTimestamps(testStartTime+block*30*24*60*minute, 1000, samplesPerBlock))
-		s.checkpoint()
 	}
-	newestTime := testStartTime + blockCount*30*24*60*minute
-	s.advance(newestTime - 1)
-	s.background.Wait()
 	limit := s.Stats().BlockBytes + s.Stats().IndexBytes
 	s.appendScrape(newestTime, ids, Saved)
 	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, limit))
 	s.checkpoint()
+	s.background.Wait()
 	s.SetRetentionCutoff(CutoffForSize([]*Store{s.Store}, limit))
 	s.advance(newestTime)
 	remaining, err := countSamples(s.Store, s.epoch)

@@ -11,4 +11,9 @@
 
 ## What is still inexact
 
-`TestRetentionExpiresInputsOfUnstoredStepsWithALongWindow` is an expected failure for the first two cases. No fix was built. Keeping those inputs would let any tenant's rule with a window of a year override `--retention`, or fill the disks despite `--retention-size`. Cutting the window at the retention would make such a point stable, but changes the extrapolation of `rate`, and does not help against the size limit. The first value of such a point already lacks a part of its window.
+`TestRetentionExpiresInputsOfUnstoredStepsWithALongWindow` is an expected failure for the first two cases.
+
+- **Failed:** pausing the cutoff for the whole window, also beyond the retention. The first case then passed. But `TestInputsOfRecordingRulesExpireOnlyAfterTheirStepsAreStored` failed: with `--retention 1h` and a window of a day, nothing expired any more. Any tenant's rule with a window of a year would so fill all disks. It was undone. Against the size limit it would have to ignore that limit.
+- **Not built:** cutting the window at the retention. It makes such a point stable, but changes the extrapolation of `rate`, and does not help against the size limit.
+
+The first value of such a point already lacks a part of its window.
