@@ -9,4 +9,6 @@
 
 A node whose files were too new to expire then refused samples for good, although space had been freed (a model's independent test, reserve/02). A release now ends after twice `--epoch-retention` plus 30 s (`TestReleaseOfTheReserveEndsIfNothingExpires`). It ends sooner [if space is freed](released-reserve-ignores-freed-space.md).
 
-`TestFullDiskCannotExpireWithoutAReserveOrASizeLimit` is an expected failure for a disk without a reserve, and for a lower `--retention` alone. No fix was built, and the case of the follower has no test.
+`TestFullDiskCannotExpireWithoutAReserveOrASizeLimit` is an expected failure for a disk without a reserve, and for a lower `--retention` alone. The case of the follower has no test.
+
+**Failed:** releasing the reserve on any full disk, also without a size limit. That happens before the operator lowers anything, so samples take the space. In a unit test, a later `--retention-size` then found no reserve, which breaks the remedy that works today. A right fix must know how many bytes the cluster's cutoff would free; that was not built.

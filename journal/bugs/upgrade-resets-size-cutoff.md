@@ -21,3 +21,5 @@ That release saves the cutoff, but neither its flags nor the cause, so both leav
 One earlier run saw 22% more samples expire at the restart of the first upgraded node. Four rolling upgrades from 7a90b46, on three or four nodes at their size limit, expired no further sample at any restart. Three control runs without an upgrade expired at most 0.3% more. A possible cause, not confirmed: a stop writes the newest samples to files, which can cross the limit, and one expiry of whole blocks frees up to 30% of it.
 
 That mechanism exists: in `TestSmallCheckpointOverTheSizeLimitExpiresAWholeBlock`, a checkpoint of one scrape expires a fifth of the samples. The node's next regular checkpoint would do the same, so the restart only makes it earlier. Whether it caused that report is unknown.
+
+**Undone:** preferring whole blocks only if they cost a sixteenth of the limit more, instead of a quarter. That test then lost 2.6% instead of 20%. But the space then returns only by a rewrite of the oldest blocks, for which a full disk has no room, and the runbook's remedy for one relies on whole blocks. Every cluster at its limit would also rewrite those blocks up to eight times.
