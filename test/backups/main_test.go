@@ -24,6 +24,7 @@ import (
 	"panedb/internal/backup/transfer"
 	"panedb/internal/localcluster"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/tenanttest"
 	"panedb/test/harness"
 )
 
@@ -63,7 +64,7 @@ func (s *site) startCluster(nodeCount int, options map[string]any) *localcluster
 }
 
 func (s *site) newCommand(nodeURL, token string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(s.t.Context(), harness.Executable, append(arguments, "--url", nodeURL, "--token-file", harness.WriteFile(s.t, "token", token))...)
+	command := exec.CommandContext(s.t.Context(), harness.Executable, append(harness.AddTenantFlag(arguments), "--url", nodeURL, "--token-file", harness.WriteFile(s.t, "token", token))...)
 	command.Env = append(os.Environ(), s.variables...)
 	return command
 }
@@ -100,8 +101,11 @@ func (s *site) parseTransferredBytes(output string) uint64 {
 	return size
 }
 
-// send repeats a request of a tenant until it is not refused as unavailable.
+// send repeats a request of a tenant until it is not refused as unavailable. tenanttest.GetTenant replaces tenant.Anonymous.
 func (s *site) send(method, address, body, tenantName string, header ...string) (reply harness.Reply) {
+	if tenantName == tenant.Anonymous.String() {
+		tenantName = tenanttest.GetTenant().String()
+	}
 	harness.WaitUntil(s.t, func() (err error) {
 		if reply, err = harness.Send(method, address, body, append(header, tenant.Header, tenantName)...); err == nil && reply.Status == http.StatusServiceUnavailable {
 			err = fmt.Errorf("%s: %s", address, reply.Body)

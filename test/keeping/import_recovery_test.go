@@ -28,8 +28,9 @@ func TestImportRepeatsFinishedUnitsAfterAForcedRecovery(t *testing.T) {
 				return content[:len(content)-1] + string([]byte{^content[len(content)-1]})
 			})
 			runImportAt := func(nodeURL string) ([]byte, error) {
-				return exec.CommandContext(t.Context(), harness.Executable, "import", directory, "--state-file", stateFile,
-					"--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+				return exec.CommandContext(t.Context(), harness.Executable, harness.AddTenantFlag([]string{
+					"import", directory, "--state-file", stateFile, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken),
+				})...).CombinedOutput()
 			}
 			cluster.Nodes[0].Kill()
 			output, err := runImportAt(cluster.Nodes[1].URL)

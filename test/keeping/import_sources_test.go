@@ -149,8 +149,10 @@ func TestRunningImportRepeatsItsUnitsAfterAForcedRecovery(t *testing.T) {
 		request.SetURL(target)
 	}})
 	t.Cleanup(proxy.Close)
-	command := exec.CommandContext(t.Context(), harness.Executable, "import", writeBlock(t, t.TempDir(), start, start+hour), "--url", proxy.URL,
-		"--state-file", filepath.Join(t.TempDir(), "state"), "--token-file", harness.WriteFile(t, "token", cluster.AdminToken))
+	command := exec.CommandContext(t.Context(), harness.Executable, harness.AddTenantFlag([]string{
+		"import", writeBlock(t, t.TempDir(), start, start+hour), "--url", proxy.URL,
+		"--state-file", filepath.Join(t.TempDir(), "state"), "--token-file", harness.WriteFile(t, "token", cluster.AdminToken),
+	})...)
 	var output []byte
 	exited := make(chan error, 1)
 	go func() {

@@ -23,7 +23,7 @@ import (
 
 func (n *testNode) deleteMetric(name string, minTime, maxTime int64) {
 	for _, partition := range n.Stores {
-		partition.DeleteSeries([][]*labels.Matcher{{ruleset.NewNameMatcher(name)}}, minTime, maxTime)
+		partition.DeleteSeries(n.Config.Tenant.QualifyMatchers([][]*labels.Matcher{{ruleset.NewNameMatcher(name)}}), minTime, maxTime)
 	}
 	n.Publish(n.Epoch().Watermark)
 }

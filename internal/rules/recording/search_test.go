@@ -12,6 +12,7 @@ import (
 	"panedb/internal/store/index"
 	"panedb/internal/summary"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/tenanttest"
 	"panedb/internal/topology"
 )
 
@@ -26,7 +27,8 @@ func (c *searchCounter) ListLabelValues(ctx context.Context, epoch topology.Epoc
 }
 
 func TestPartitionsAreSearchedOnlyIfTheirReportsAllowASample(t *testing.T) {
-	list, metric := newWatchList(map[tenant.ID][]string{tenant.Anonymous: {"shared"}}), index.HashMetricName(tenant.Anonymous, "shared")
+	owner := tenanttest.GetTenant()
+	list, metric := newWatchList(map[tenant.ID][]string{owner: {"shared"}}), index.HashMetricName(owner, "shared")
 	for name, test := range map[string]struct {
 		times               *topology.WatchedTimes
 		hasSample           bool

@@ -1,0 +1,17 @@
+package backups
+
+import (
+	"strings"
+	"testing"
+
+	"panedb/test/harness"
+)
+
+func TestBackupsAndImportsOfANamedTenant(t *testing.T) {
+	t.Parallel()
+	harness.RunForNamedTenant(t, "Restor|Import|Replacement|NewCluster", strings.Join([]string{
+		"InS3|RandomHistories|SourcesOfImports|LaterRestoredTenant", // These name their tenants.
+		"ExportedRules",      // It needs rule files.
+		"OtherReplicaLabels", // The target gets the tenant's rule, and computes its points under its own replica labels.
+	}, "|"))
+}
