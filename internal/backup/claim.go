@@ -184,7 +184,13 @@ func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, memory *bud
 		return encoded
 	})
 	if err = errors.Join(err, refusal); err == nil && request.Step == claimStart {
-		if err = s.config.Rules.EndRestores(ctx, claim.ReplacedIDs, true); err == nil {
+		if published.Watermark != 0 && len(claim.LeaseIDs) > 0 { // The successor then goes by samples, and begins only after its download.
+			err = s.config.Rules.HandOverRestores(ctx, claim.ReplacedIDs, claim.LeaseIDs[0])
+		}
+		if err == nil {
+			err = s.config.Rules.EndRestores(ctx, claim.ReplacedIDs, true)
+		}
+		if err == nil {
 			err = s.awaitSenders(ctx, published, request.Senders)
 		}
 		if err == nil && published.Watermark == 0 {

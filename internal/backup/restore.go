@@ -238,7 +238,7 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states, installed: first.installed}
 		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
 		stopRenewals := startRenewals(ctx, func(ctx context.Context) {
-			if slices.ContainsFunc(runs, func(run *sampleRun) bool { return run.hasBegun }) {
+			if len(claim.ReplacedIDs) > 0 || slices.ContainsFunc(runs, func(run *sampleRun) bool { return run.hasBegun }) {
 				_ = first.sendUpdate(ctx, clusterUpdate{RestoreID: first.options.restoreID}) // The lease lasts for several renewals.
 			}
 		})

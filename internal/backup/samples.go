@@ -186,7 +186,9 @@ func (r *sampleRun) checkSamples(ctx context.Context) (err error) {
 	if r.stateFiles, err = selectStateFiles(r.manifest, r.epoch); err != nil {
 		return err
 	}
-	refused, err := newRangeMatcher(r.plan.Refused)
+	refused, err := newRangeMatcher(slices.DeleteFunc(slices.Clone(r.plan.Refused), func(refused recording.SampleRange) bool {
+		return r.sourceID != "" && refused.ExemptSourceID == r.sourceID
+	}))
 	for _, file := range r.manifest.Files {
 		if err == nil && refused.overlapsFile(file) {
 			err = readSeries(r.directory, file, refused.checkSeries)

@@ -96,7 +96,7 @@ type Tenants interface {
 	RegisterTenant(context.Context, tenant.ID) error
 }
 
-// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup, EndRestores and AwaitBackup.
+// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup, HandOverRestores, EndRestores and AwaitBackup.
 type Rules interface {
 	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
@@ -107,6 +107,7 @@ type Rules interface {
 	ConfirmDeletion(ctx context.Context, id uint64) error
 	RenewRestore(ctx context.Context, id int64) error
 	FinishRestore(ctx context.Context, id int64) error
+	HandOverRestores(ctx context.Context, replacedIDs []int64, successorID int64) error
 	EndRestores(ctx context.Context, ids []int64, revertsRules bool) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
 	AwaitBackup(context.Context, recording.AwaitedBackup) error

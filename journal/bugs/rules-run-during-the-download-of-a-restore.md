@@ -7,3 +7,5 @@
 - **Rejected:** The same in a cluster with samples. Only the converted backup shows its labels, so all alerts of a working cluster would wait for hours.
 - **Test:** `TestRulesWaitDuringTheDownloadOfARestoreBySamples`.
 - **Cost:** In an empty cluster, alerts over series that the backup lacks wait too, as they do by files.
+- **A replaced restore:** The same test found that the successor of a pruned backup ended the old lease, and took its own only after its download, since senders had written. 31 points were stored meanwhile. The cluster now gives the successor a lease before it ends the old one (`TestRulesWaitDuringTheDownloadOfARestoreThatReplacesAnother`).
+- **Wrong at first:** With that lease, the successor got `import-premature` for its recorded points, whose remedy was to let the cluster store those steps without their inputs. A later backup of the adopted source has its points at the steps of the adopted rules, so it is now exempt.

@@ -316,3 +316,29 @@ func TestRulesWaitDuringTheDownloadOfARestoreBySamples(t *testing.T) {
 	harness.AdvanceWatermark(t, target, s.end+minute)
 	require.Equal(t, map[string]float64{"{}": 25}, harness.Query(t, target.URLs()[0], "sum(long)", s.end+minute))
 }
+
+// The first restore is killed before it has saved a sample, and a sender then gives the cluster a watermark.
+func TestRulesWaitDuringTheDownloadOfARestoreThatReplacesAnother(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-5*minute, s.end))
+	s.queryTenant(source, "anonymous", "total", s.end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	require.True(t, s.runKilled(target, false, func(name string, isDone bool) bool { return name == "begin" && isDone }, "restore", s3Target))
+	s.writeText(target, "anonymous", formatScrapes("load", s.end, s.end+minute+1))
+	s.queryTenant(target, "anonymous", "load", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	readStatus := sync.OnceValue(func() string { return s.readStatus(target) })
+	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+			readStatus()
+		}
+		next.ServeHTTP(w, r)
+	})
+	s.requireCommand(target, "restore", s3Target)
+	require.Contains(t, readStatus(), "Restore:", "the rules wait for the restores that the status lists")
+	require.NotContains(t, s.readStatus(target), "Restore:")
+	harness.AdvanceWatermark(t, target, s.end+minute)
+	require.Equal(t, map[string]float64{"{}": 25}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end+minute))
+}

@@ -27,6 +27,8 @@ type SampleRange struct {
 	MaxTime   int64    `json:"maxTime"`
 	// Reason says why a range of ImportPlan.Refused is refused, and for how long.
 	Reason string `json:"reason,omitempty"`
+	// ExemptSourceID, unless it is empty, is a Restore.SourceID to which that does not apply.
+	ExemptSourceID string `json:"exemptSourceId,omitempty"`
 }
 
 // ImportPlan orders an import or a restore with the other changes of recorded points. It holds for the whole run.
@@ -65,7 +67,8 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	for _, pending := range deletions.listPending(s.Config.Tenant) {
 		if !pending.IsRestored {
 			plan.Refused = append(plan.Refused, SampleRange{
-				pending.Selectors, max(pending.MinTime, pending.PendingFrom), pending.MaxTime, "a pending deletion could remove it; repeat that deletion until it gets 204",
+				Selectors: pending.Selectors, MinTime: max(pending.MinTime, pending.PendingFrom), MaxTime: pending.MaxTime,
+				Reason: "a pending deletion could remove it; repeat that deletion until it gets 204",
 			})
 		}
 	}
@@ -87,6 +90,7 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 				[]string{ruleset.FormatSelector([]*labels.Matcher{ruleset.NewNameMatcher(name)})}, max(boundary, set.Start.RecordingSince) + 1, set.Start.AlertSince,
 				"the cluster's rules would record those times too; run the command again once they are stored, when the watermark has reached " +
 					formatTime(set.Start.AlertSince+published.GetLateness()+storeInterval),
+				set.Start.AdoptedSourceID, // Its points are at the steps of the adopted rules, and so double none.
 			})
 		}
 	}
@@ -152,7 +156,7 @@ func (s *Service) moveStart(ctx context.Context, published topology.Published, s
 	if err := s.storeAdoptedPoints(published, start.GetAdoptedWatermark()); err != nil {
 		return err
 	}
-	start.RecordingSince, start.Names, start.IsAdopted = since, nil, false
+	start.RecordingSince, start.Names, start.IsAdopted, start.AdoptedSourceID = since, nil, false, ""
 	return nil
 }
 

@@ -119,7 +119,10 @@ func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted 
 			err := s.moveStart(ctx, published, start, restore.HistoryEnd, 0)
 			if start.RestoredThrough = max(start.RestoredThrough, restore.NewestTime); published.Watermark == 0 && s.hasVersion3() {
 				isAdopted = len(restore.Source.Definitions) > 0 && start.RecordingSince == restore.HistoryEnd
-				if start.Names, start.IsAdopted, start.AdoptedSourceID = nil, isAdopted, restore.SourceID; isAdopted || len(restore.Source.Definitions) == 0 {
+				if start.AdoptedSourceID = ""; isAdopted {
+					start.AdoptedSourceID = restore.SourceID
+				}
+				if start.Names, start.IsAdopted = nil, isAdopted; isAdopted || len(restore.Source.Definitions) == 0 {
 					start.Names = restore.Source.Names
 				}
 			}
@@ -179,6 +182,11 @@ func (s *Service) AnnounceGroups(ctx context.Context, restore Restore, groupHash
 	return s.saveLease(ctx, restore, false, groupHashes)
 }
 
+// ReserveRestore holds the rules for a restore of any samples so far, until its BeginRestore describes them.
+func (s *Service) ReserveRestore(ctx context.Context, id int64) error {
+	return s.saveLease(ctx, Restore{ID: id, NewestTime: s.getNow()}, false, nil)
+}
+
 // FindRestore reads the local copy of a tenant's lease, and returns the groupHashes of its calls of AnnounceGroups.
 func (s *Service) FindRestore(owner tenant.ID, id int64) (groupHashes []string, isFound bool) {
 	lease, isFound := s.getTenantLeases(owner)[id]
@@ -196,7 +204,7 @@ func (s *Service) RevertAdoption(ctx context.Context) error {
 		}
 	}
 	return s.updateStart(ctx, func(_ topology.Published, start *ruleset.StartDocument) error {
-		start.Names, start.IsAdopted = nil, false
+		start.Names, start.IsAdopted, start.AdoptedSourceID = nil, false, ""
 		return nil
 	})
 }

@@ -56,6 +56,23 @@ func (r *Ruler) EndRestores(ctx context.Context, ids []int64, revertsRules bool)
 	return nil
 }
 
+// HandOverRestores precedes the EndRestores of replacedIDs. Their tenants get a lease for successorID, so that no step is stored in between.
+func (r *Ruler) HandOverRestores(ctx context.Context, replacedIDs []int64, successorID int64) error {
+	for _, owner := range r.config.Tenants.ListTenants() {
+		if !slices.ContainsFunc(replacedIDs, func(id int64) bool {
+			_, isFound := r.anonymous.FindRestore(owner, id)
+			return isFound
+		}) {
+			continue
+		}
+		ctx := tenant.NewContext(ctx, owner)
+		if err := r.getService(ctx).ReserveRestore(ctx, successorID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *Ruler) revertRules(ctx context.Context, groupHashes []string) (err error) {
 	if len(groupHashes) > 0 {
 		err = r.updateNamespaces(ctx, func(namespaces ruleset.Namespaces) error {
