@@ -22,7 +22,7 @@ func formatDeletionPath(selector string) string {
 // commitDeletion leaves a deletion pending.
 func (s *site) commitDeletion(cluster *localcluster.Cluster, tenantName, selector string) {
 	s.waitForText(func() string {
-		reply, _ := harness.Send(http.MethodPost, cluster.URLs()[0]+formatDeletionPath(selector), "", "Authorization", "Bearer "+cluster.AdminToken, tenant.Header, tenantName)
+		reply, _ := harness.Send(http.MethodPost, cluster.URLs()[0]+formatDeletionPath(selector), "", "Authorization", "Bearer "+cluster.AdminToken, tenant.Header, resolveTenant(tenantName))
 		return reply.Body
 	}, "the deletion is committed;")
 }

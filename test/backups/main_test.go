@@ -101,13 +101,18 @@ func (s *site) parseTransferredBytes(output string) uint64 {
 	return size
 }
 
-// send repeats a request of a tenant until it is not refused as unavailable. tenanttest.GetTenant replaces tenant.Anonymous.
-func (s *site) send(method, address, body, tenantName string, header ...string) (reply harness.Reply) {
-	if tenantName == tenant.Anonymous.String() {
-		tenantName = tenanttest.GetTenant().String()
+// resolveTenant replaces tenant.Anonymous with tenanttest.GetTenant.
+func resolveTenant(name string) string {
+	if name == tenant.Anonymous.String() {
+		return tenanttest.GetTenant().String()
 	}
+	return name
+}
+
+// send repeats a request of a tenant until it is not refused as unavailable.
+func (s *site) send(method, address, body, tenantName string, header ...string) (reply harness.Reply) {
 	harness.WaitUntil(s.t, func() (err error) {
-		if reply, err = harness.Send(method, address, body, append(header, tenant.Header, tenantName)...); err == nil && reply.Status == http.StatusServiceUnavailable {
+		if reply, err = harness.Send(method, address, body, append(header, tenant.Header, resolveTenant(tenantName))...); err == nil && reply.Status == http.StatusServiceUnavailable {
 			err = fmt.Errorf("%s: %s", address, reply.Body)
 		}
 		return err
