@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
@@ -129,6 +130,7 @@ type Engine struct {
 	fallback *promql.Engine
 	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
 	memory, ruleMemory *budget.Account
+	parserBytes        *semaphore.Weighted
 }
 
 // ErrInvalidRequest reports parameters that contradict each other or the query.
@@ -156,6 +158,7 @@ func NewEngine(config Config) *Engine {
 		restrictions: budget.NewCache[restrictionKey, string](config.Budget, "restricted-queries", config.Budget.GetLimit()/restrictionCacheDivisor),
 		memory:       config.Budget.NewAccount("queries", budget.ClassRead),
 		ruleMemory:   config.Budget.NewAccount("rule-queries", budget.ClassWrite),
+		parserBytes:  semaphore.NewWeighted(config.Budget.GetLimit() / parserShareDivisor),
 		graph: graph.New(graph.Config{
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
 			Queue: config.Queue, GuessEpoch: func() topology.Epoch { return config.Epochs.GuessEpoch().Epoch },

@@ -23,6 +23,8 @@ const (
 	planCacheDivisor, levelCacheDivisor = 32, 512
 	// parseMemoryFactor is the peak memory of parsing, over that of its result.
 	parseMemoryFactor = 3
+	// Large parses share 1/parserShareDivisor of the budget. A parse is large if fewer than maxLargeParseCount fit that.
+	parserShareDivisor, maxLargeParseCount, maxParserWait = 4, 16, 3 * time.Second
 	// maxFormatWork bounds the bytes that the parser's printer copies: the length of
 	// the text times the square of its depth.
 	maxFormatWork = 1 << 29
@@ -127,12 +129,29 @@ func (e *Engine) guardParser(limits Limits, text string, parse func(compiler.Tex
 	if err != nil {
 		return err
 	}
+	bytes := parseMemoryFactor * size.EstimateBytes()
+	defer e.waitForParserTurn(bytes)()
 	memory := e.memory.NewReservation()
 	defer memory.Close()
-	if err := e.growReservation(memory, parseMemoryFactor*size.EstimateBytes()); err != nil {
+	if err := e.growReservation(memory, bytes); err != nil {
 		return err
 	}
 	return parse(size)
+}
+
+// waitForParserTurn delays a large parse, at most for maxParserWait, while others hold the parsers' share of the budget.
+// Their memory is free again within a second, and the panels of a dashboard arrive together.
+func (e *Engine) waitForParserTurn(bytes int64) (endTurn func()) {
+	share := e.config.Budget.GetLimit() / parserShareDivisor
+	if bytes < share/maxLargeParseCount {
+		return func() {}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxParserWait)
+	defer cancel()
+	if bytes = min(bytes, share); e.parserBytes.Acquire(ctx, bytes) != nil {
+		return func() {}
+	}
+	return func() { e.parserBytes.Release(bytes) }
 }
 
 func (e *Engine) getViewsVersion() uint64 {
