@@ -172,11 +172,11 @@ func NewEngine(config Config) *Engine {
 
 // Instant evaluates an instant query.
 func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, err error) {
+	if len(request.Filter) > 0 {
+		return e.runFiltered(ctx, request, (*Engine).Instant)
+	}
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "instant")
 	defer finish(&err)
-	if e, err = e.applyFilter(&request); err != nil {
-		return nil, err
-	}
 	request.Start, request.End, request.Step = 0, 0, 0
 	if _, err := e.getPlan(request, e.getLevel(request.Query)); err != nil {
 		return nil, err
@@ -209,11 +209,11 @@ func (e *Engine) executeInstant(ctx context.Context, request Request, published 
 
 // Range evaluates a range query.
 func (e *Engine) Range(ctx context.Context, request Request) (result *Result, err error) {
+	if len(request.Filter) > 0 {
+		return e.runFiltered(ctx, request, (*Engine).Range)
+	}
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "range")
 	defer finish(&err)
-	if e, err = e.applyFilter(&request); err != nil {
-		return nil, err
-	}
 	steps, err := e.getRequestedSteps(request)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"errors"
 
 	"panedb/internal/compiler"
@@ -12,18 +13,22 @@ const restrictionCacheDivisor = 512
 
 type restrictionKey struct{ text, filter string }
 
-// applyFilter moves request.Filter into the text of request or, if no text is equivalent, into the returned Engine.
-func (e *Engine) applyFilter(request *Request) (*Engine, error) {
+// runFiltered calls run with request.Filter in the text of request or, if no text is equivalent, in its Engine.
+func (e *Engine) runFiltered(ctx context.Context, request Request, run func(*Engine, context.Context, Request) (*Result, error)) (*Result, error) {
 	filter := request.Filter
-	if len(filter) == 0 {
-		return e, nil
-	}
 	restricted, err := e.restrictQuery(request.Query, filter)
-	if request.Filter = nil; errors.Is(err, restrict.ErrNotExpressible) {
-		return e.root.newUnionEngine(e.listTenants(), filter), nil
+	request.Filter = nil
+	if roundsTwice := errors.Is(err, restrict.ErrRoundsTwice); roundsTwice || errors.Is(err, restrict.ErrNotExpressible) {
+		result, err := run(e.root.newUnionEngine(e.listTenants(), filter), ctx, request)
+		// The text reads summaries, so it answers where the raw samples do not fit.
+		if !roundsTwice || !errors.Is(err, ErrMemoryLimit) {
+			return result, err
+		}
+	} else if err != nil {
+		return nil, err
 	}
 	request.Query = restricted
-	return e, err
+	return run(e, ctx, request)
 }
 
 // restrictQuery is restrict.Filter.ApplyToQuery within the limits of a query.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,26 @@ func TestUnionThatIsTooLargeIsRefused(t *testing.T) {
 	text := strings.Repeat("predict_linear(x[1m], scalar(", 60) + "x" + strings.Repeat("))", 60)
 	_, err = engine.Instant(t.Context(), query.Request{Query: text, Filter: restrict.NewFilter(selectors)})
 	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
+}
+
+// The last bit is a known issue: 0.1 + 0.2 + 0.3 is 0.6 if it is rounded once.
+func TestUnionWhoseRawSamplesDoNotFitRoundsASumTwice(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	for index := range int64(20_000) {
+		cluster.Append(labels.FromStrings("__name__", "cost", "team", "shop"), querytest.HistoryStart-2-index, 0)
+	}
+	cluster.Append(labels.FromStrings("__name__", "cost", "team", "shop"), querytest.HistoryStart-1, 0.1)
+	cluster.Append(labels.FromStrings("__name__", "cost", "team", "shop"), querytest.HistoryStart, 0.2)
+	cluster.Append(labels.FromStrings("__name__", "cost", "project", "cart"), querytest.HistoryStart, 0.3)
+	cluster.Publish(querytest.HistoryStart)
+	for maxMemoryBytes, expected := range map[int64]float64{64 << 20: 0.6, 256 << 10: 0.6000000000000001} {
+		config := cluster.NewConfig(0)
+		config.Limits.MaxMemoryBytes = maxMemoryBytes
+		engine := query.NewEngine(config)
+		selectors, err := engine.ParseSelectors("extra_filters[]", []string{`{team="shop"}`, `{project="cart"}`})
+		require.NoError(t, err)
+		result, err := engine.Instant(t.Context(), query.Request{Query: "sum(sum_over_time(cost[1m]))", Filter: restrict.NewFilter(selectors)})
+		require.NoError(t, err)
+		require.Equal(t, expected, querytest.ConvertResult(result).(promql.Vector)[0].F)
+	}
 }

@@ -18,7 +18,10 @@ import (
 // ErrNotExpressible reports a query whose restriction to several selectors has no equivalent in PromQL.
 var ErrNotExpressible = errors.New("no query text has the result of the restricted query")
 
-// ApplyToQuery returns a query in which every selector of text selects only what f admits, or ErrNotExpressible.
+// ErrRoundsTwice accompanies a query that is equivalent except that a sum adds rounded results of sum_over_time.
+var ErrRoundsTwice = errors.New("the restricted query rounds a sum twice")
+
+// ApplyToQuery returns a query in which every selector of text selects only what f admits. See the errors above.
 // Check untrusted text with compiler.MeasureText first.
 //
 //	before:                    sum(rate(x[5m]))
@@ -36,6 +39,9 @@ func (f Filter) ApplyToQuery(text string, maxBytes int) (string, error) {
 		w.writeNode(root)
 	}
 	w.copySource(posrange.Pos(len(text)))
+	if w.err == nil && w.roundsTwice {
+		w.err = ErrRoundsTwice
+	}
 	return w.output.String(), w.err
 }
 
@@ -45,9 +51,10 @@ type queryWriter struct {
 	source   string
 	maxBytes int
 	// position is the first byte of source that has not been copied or replaced.
-	position posrange.Pos
-	output   strings.Builder
-	err      error
+	position    posrange.Pos
+	output      strings.Builder
+	err         error
+	roundsTwice bool
 }
 
 func (w *queryWriter) copySource(end posrange.Pos) {
@@ -62,9 +69,7 @@ func (w *queryWriter) copySource(end posrange.Pos) {
 func (w *queryWriter) writeNode(node parser.Node) {
 	selector := findReadSelector(node)
 	if selector == nil {
-		if len(w.filter) > 1 && sumsWindowSums(node) {
-			w.err = cmp.Or(w.err, ErrNotExpressible)
-		}
+		w.roundsTwice = w.roundsTwice || len(w.filter) > 1 && sumsWindowSums(node)
 		for _, child := range listChildren(node) {
 			w.writeNode(child)
 		}

@@ -1,6 +1,7 @@
 package restrict
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ func FuzzEverySelectorIsRestricted(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		for _, filter := range []Filter{{newSelector("a")}, {newSelector("a"), newSelector("__name__")}} {
 			restricted, err := filter.ApplyToQuery(text, 1<<16)
-			if err != nil {
+			if err != nil && !errors.Is(err, ErrRoundsTwice) {
 				continue
 			}
 			root, err := compiler.Parser().ParseExpr(restricted)
