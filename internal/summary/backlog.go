@@ -136,6 +136,13 @@ func (b *backlog) isShared() bool {
 	return b.hasSharedScans()
 }
 
+// isOverloadLasting reports that the reads of new queries are being refused for their long waits.
+func (b *backlog) isOverloadLasting() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.waits.isOverloadLasting()
+}
+
 // wasCongested reports that reads have had a long wait recently.
 func (b *backlog) wasCongested() bool {
 	b.mutex.Lock()

@@ -202,9 +202,9 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	for _, r := range requests {
 		cost += r.cost
 	}
-	// Reserved work bypasses the queues, in which tenants get their shares.
+	// Reserved work bypasses the queues, in which tenants get their shares. In a lasting overload it would take the turns of rules.
 	hasTenants := o.service.config.HasTenants != nil && o.service.config.HasTenants()
-	origin.IsReserved = !hasTenants && (o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared())
+	origin.IsReserved = !hasTenants && !o.backlog.isOverloadLasting() && (o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared())
 	return origin
 }
 

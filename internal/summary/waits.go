@@ -72,3 +72,13 @@ func (t *waitTracker) checkWait(class waitClass, age time.Duration) error {
 	}
 	return work.ErrOverloaded.Errorf("the cluster has been overloaded for %s, and similar scans have been waiting for %s; retry later", now.Sub(waits.longSince).Round(time.Second), wait.Round(time.Second))
 }
+
+// isOverloadLasting reports whether checkWait has reached coldStartDuration for any class, within congestionTimeout.
+func (t *waitTracker) isOverloadLasting() bool {
+	for _, waits := range t.classes {
+		if time.Since(waits.longAt) < congestionTimeout && waits.longAt.Sub(waits.longSince) >= coldStartDuration {
+			return true
+		}
+	}
+	return false
+}

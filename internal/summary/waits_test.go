@@ -53,6 +53,20 @@ func TestLastingOverloadRefusesNewQueriesAtOnce(t *testing.T) {
 	})
 }
 
+func TestSharedScansAreNotReservedDuringALastingOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, request := &owner{service: &Service{}}, newCostedRequest(1, 1, 0)
+		isReserved := func() bool { return o.chooseOrigin([]*fillRequest{request, request}, []*fill{{}}).IsReserved }
+		runSharedReads(t, &o.backlog, 100, 50, time.Minute)
+		require.True(t, isReserved(), "a cold start")
+		_, refusedAfter := runSharedReads(t, &o.backlog, 100, 50, time.Minute)
+		require.Positive(t, refusedAfter)
+		require.False(t, isReserved())
+		time.Sleep(congestionTimeout)
+		require.True(t, isReserved())
+	})
+}
+
 func TestLongQueueWithShortWaitsRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backlog

@@ -18,8 +18,25 @@
 
 With 6,000 panels the timeouts end after two minutes in both builds. Two runs without the fix and two with versions of it missed 11%, 24%, 20% and 20% of their queries, which shows no difference.
 
+## Pages
+
+The shared scans of panels were reserved work, and so took turns with the rules. They now go through the nodes' queues while new queries are being refused (`TestSharedScansAreNotReservedDuringALastingOverload`).
+
+One node on one core had 400 hosts, 7,000 panels and `--summary-memory 1MiB`, with 90 s of warm-up and 80 measured seconds. The builds alternated.
+
+| Two runs each | Before | After |
+|---|---|---|
+| Publication to page, median of 5 or 6, s | 4.5 and 18.0 | 0.8 and 0.7 |
+| The slowest of them, s | 19.5 and 69.3 | 4.5 and 1.3 |
+| Write p99, s | 3.4 and 3.5 | 5.4 and 2.4 |
+| Queries refused or timed out | 61% and 57% | 68% and 61% |
+
+## A regression that did not repeat
+
+Three runs on shared cores had suggested that release 518354f misses more queries near saturation than 4df59eb. With 3,000 panels and a core for the node alone, three alternating runs missed 26, 506 and 0 of 12,000 queries on 4df59eb, and 0, 0 and 732 on 518354f. The node used 0.8 to 1.0 cores in all six, so the machine's speed decides the result.
+
 ## Open
 
 - In the first minute queries still time out (`TestFirstMinuteOfAnOverloadAdmitsHopelessReads`), and later about 5% do.
 - A node's queue refuses the final operators of some queries after their scans, up to 29 s late.
-- Writes and pages are slow. The shared scans of panels are reserved work, as rules are. Taking that from them during a lasting overload was not tried.
+- Writes take seconds.
