@@ -12,7 +12,7 @@ The watermark waits for refused senders, so a limit that waits for the watermark
 | `--write-memory`, and its extension for forwarded writes | `write-overloaded` | The end of running writes, at the latest after `--write-timeout` per segment; the abort of slow uploads | No |
 | The node's memory budget | `memory-in-use` | The end of requests, eviction of caches and summaries, checkpoints | See below |
 | Identities of deltas | `write-window-full` | The watermark | Yes, so the writes that the watermark awaits are exempt, up to 896 MiB in a partition |
-| Ownerships of OTLP streams, and the state of pairs | `write-window-full` | The watermark | Yes, with the same exemption and no bound |
+| Ownerships of OTLP streams, and the state of pairs | `write-window-full` | The watermark | Yes, with the same exemption. New OTLP series [get 400](bugs/ended-otlp-series-fill-the-memory.md) at 1.25 to 1.5 times the share; pairs have no bound |
 | Checkpoints that are behind | `write-overloaded` | The next checkpoint | No |
 | Unapplied commands of a group or a node | `replication-overloaded` | Their application. Barriers are exempt | No |
 | The size of the log | `replication-overloaded` | Checkpoints of all groups, and the end of repairs | No |

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +11,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
 
 func TestDeltasOfOneTenantRefuseNoneOfAnother(t *testing.T) {
@@ -59,4 +61,31 @@ func TestMergedDeltasFillTheMemoryOfUnmergedOnes(t *testing.T) {
 	require.Empty(t, change.sendPoints(node, points...))
 	next := otlptest.MarshalRequest(points[0].NewPoint(testNow+15_000, 1))
 	require.Equal(t, http.StatusServiceUnavailable, change.sendRequest(node, node.service.ServeOTLP, next, "Content-Type", protobufMediaType).Code)
+}
+
+func TestOwnershipsOfOneTenantLeaveRoomForTheSeriesOfAnother(t *testing.T) {
+	const seriesCount = 400
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, memory: budget.New(1 << 20)})
+	cluster.closeEpoch(testNow - 30_000)
+	node := cluster.nodes[0]
+	isSaved := func(name string, generation int) bool {
+		var points []otlptest.Point
+		for index := range seriesCount {
+			points = append(points, otlptest.Stream{Name: "load", Attributes: otlptest.Attributes{"a": generation*seriesCount + index}}.NewPoint(testNow, 1))
+		}
+		reply := sendRequest(func(writer http.ResponseWriter, request *http.Request) {
+			node.service.ServeOTLP(writer, request.WithContext(tenant.NewContext(request.Context(), tenant.MustParse(name))))
+		}, otlptest.MarshalRequest(points...), "Content-Type", protobufMediaType)
+		require.Equal(t, http.StatusOK, reply.Code)
+		return !strings.Contains(reply.Body.String(), "too-many-series")
+	}
+	for generation := range 40 {
+		isSaved("large", generation)
+	}
+	usedBytes, shareBytes := node.partitions.MeasureOwnerships()
+	require.Less(t, usedBytes, shareBytes*3/2)
+	require.Equal(t, []bool{false, true, true}, []bool{isSaved("large", 40), isSaved("large", 0), isSaved("small", 0)})
+	cluster.closeEpoch(testNow + 2*topology.MaxLateness)
+	usedBytes, _ = node.partitions.MeasureOwnerships()
+	require.Less(t, usedBytes, shareBytes/10)
 }

@@ -255,7 +255,10 @@ func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, sh
 
 // encodeWithinQuota returns the command of a share that adds active series, or nil after it has set the reply.
 func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, local *partition.Replica, share *share, resolved resolution) []byte {
-	decision := s.seriesQuota.admitProducers(local, &share.samples, resolved.countedIndexes)
+	decision := s.seriesQuota.streams.admitStreams(s.config.Partitions, &share.samples, resolved)
+	if len(decision.refusedIndexes) == 0 {
+		decision = s.seriesQuota.admitProducers(local, &share.samples, resolved.countedIndexes)
+	}
 	if len(decision.refusedIndexes) == 0 {
 		decision = s.seriesQuota.admitSeries(share.partition, &share.samples, resolved, s.countReplicas(share.partition))
 	}

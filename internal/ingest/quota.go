@@ -28,6 +28,7 @@ type seriesQuota struct {
 	maxTotal, maxPerGroup int
 	partitions            *partition.Set
 	producers             producerQuota
+	streams               streamQuota
 	// tenants may be nil.
 	tenants Tenants
 

@@ -31,10 +31,19 @@ const (
 	awaitedSpan = topology.LookbackDelta
 )
 
+func (s *Set) getWindowShareBytes() int64 {
+	return s.config.Memory.GetLimit() / 100 * windowSharePercent
+}
+
+// MeasureOwnerships returns the memory of those of the lateness window in all replicas, and their share of the budget.
+func (s *Set) MeasureOwnerships() (usedBytes, shareBytes int64) {
+	return s.ownershipBytes.Load(), s.getWindowShareBytes()
+}
+
 // CheckDeltaCapacity returns an ErrWindowFull if a write would add to the state of the lateness window, and
 // must leave the rest of its memory to older writes. The write is command or, if that is empty, samples.
 func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
-	shareBytes := r.set.config.Memory.GetLimit() / 100 * windowSharePercent
+	shareBytes := r.set.getWindowShareBytes()
 	deltaBytes, partitionBytes := r.set.deltaMemory.GetUsedBytes(), r.deltaCharge.sizeBytes.Load()
 	otherBytes := r.set.instrumentMemory.GetUsedBytes() + r.set.heldMemory.GetUsedBytes()
 	if deltaBytes <= shareBytes && partitionBytes <= partitionDeltaShareBytes && otherBytes <= shareBytes {

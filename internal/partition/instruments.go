@@ -51,7 +51,12 @@ const (
 type ownershipPage [ownershipPageLength]ownership
 
 func (t *instrumentTable) getSizeBytes() int {
-	return t.pages.CountPages()*ownershipPageBytes + (len(t.changed)+len(t.restored)+t.history.count)*changedSeriesBytes
+	return t.getWindowBytes() + (len(t.restored)+t.history.count)*changedSeriesBytes
+}
+
+// getWindowBytes returns the part of getSizeBytes that the watermark frees.
+func (t *instrumentTable) getWindowBytes() int {
+	return t.pages.CountPages()*ownershipPageBytes + len(t.changed)*changedSeriesBytes
 }
 
 // getOwnerships returns elements that can be changed in place.

@@ -16,10 +16,19 @@ func (c *memoryCharge) setSize(account *budget.Account, sizeBytes int) {
 	}
 }
 
+func (r *Replica) publishOwnershipBytes(sizeBytes int) {
+	if difference := sizeBytes - r.ownershipBytes; difference != 0 {
+		r.set.ownershipBytes.Add(int64(difference))
+		r.ownershipBytes = sizeBytes
+	}
+}
+
 func (r *Replica) chargeMemory() {
+	streamBytes := r.senderStreams.getSizeBytes()
+	r.publishOwnershipBytes(r.instruments.getWindowBytes() + streamBytes)
 	r.deltaCharge.setSize(r.set.deltaMemory, r.deltas.GetSizeBytes())
 	r.metadataCharge.setSize(r.set.metadataMemory, r.metadata.otherBytes)
 	r.arrivalCharge.setSize(r.set.arrivalMemory, r.selections.Arrivals.GetSizeBytes())
 	r.heldCharge.setSize(r.set.heldMemory, r.pairs.GetHeldBytes())
-	r.instrumentCharge.setSize(r.set.instrumentMemory, r.instruments.getSizeBytes()+r.senderStreams.getSizeBytes()+r.expiredDeltas.GetSizeBytes())
+	r.instrumentCharge.setSize(r.set.instrumentMemory, r.instruments.getSizeBytes()+streamBytes+r.expiredDeltas.GetSizeBytes())
 }

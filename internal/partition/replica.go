@@ -58,8 +58,8 @@ type Replica struct {
 	senderStreams senderStreams
 	install       installSection
 	selections    selection.Tracker
-	// producerCount is the replica's part of Set.producerCount.
-	producerCount int
+	// producerCount and ownershipBytes are the replica's parts of those of its Set.
+	producerCount, ownershipBytes int
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's
 	// rules apply to commands of every kind. Until then a replica of an older release may apply the same log.
 	hasVersion3 bool
@@ -185,6 +185,7 @@ func (r *Replica) Close() error {
 	r.set.removeReplica(r)
 	r.active.removeAll()
 	r.publishProducerCount(0)
+	r.publishOwnershipBytes(0)
 	r.deltaCharge.setSize(r.set.deltaMemory, 0)
 	r.recountDeltaTenants(new(delta.Table).IterateSizes)
 	r.metadataCharge.setSize(r.set.metadataMemory, 0)

@@ -57,10 +57,12 @@ type Config struct {
 
 // Set holds the open replicas of one node. It is safe for concurrent use.
 type Set struct {
-	config                                    Config
-	onCorruption                              atomic.Pointer[func(replica.GroupID, error)]
-	activeCounts                              nodeSeriesCounts
-	producerCount                             atomic.Int64
+	config        Config
+	onCorruption  atomic.Pointer[func(replica.GroupID, error)]
+	activeCounts  nodeSeriesCounts
+	producerCount atomic.Int64
+	// ownershipBytes is the result of MeasureOwnerships.
+	ownershipBytes                            atomic.Int64
 	watchList                                 atomic.Pointer[topology.WatchList]
 	refusals                                  watermark.RefusalLog
 	deltaMemory, heldMemory, instrumentMemory *budget.Account
