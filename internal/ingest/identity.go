@@ -19,14 +19,18 @@ import (
 // An upgraded cluster covers those only from its identity switch on, so that a resent delta keeps its identity. For one
 // lookback after that, an affected row has no fingerprint, since it would collide with the former one of its own stream.
 // Its merge switch does the same for the changes of topology.ClusterVersion7: the result of distinguishDelta, sums by
-// partitions, and the types of attributes in a MergeTag.
+// partitions, and the types of attributes in a MergeTag. Its pod switch does so for batch.Batch.PodHashes.
 
 // switchTimes are math.MinInt64 in a cluster that was not upgraded.
-type switchTimes struct{ identity, merge int64 }
+type switchTimes struct{ identity, merge, pod int64 }
 
 // identifyRows follows changeLabels. It sets r.deltaTags, r.instruments, r.mergeTags and r.mergesStreams.
 func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) error {
-	hashes, newest := make([]deltaHashes, len(points)), switchTimes{math.MinInt64, math.MinInt64}
+	podSwitchTime, err := r.addPodHashes(ctx)
+	if err != nil {
+		return err
+	}
+	hashes, newest := make([]deltaHashes, len(points)), switchTimes{identity: math.MinInt64, merge: math.MinInt64}
 	for position := range points {
 		point := &points[position]
 		if point.IsDelta && !point.IsLegacy {
@@ -47,12 +51,30 @@ func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) err
 	if err != nil {
 		return err
 	}
+	times.pod = podSwitchTime
 	r.mergesStreams = newest.merge > math.MinInt64 && newest.merge >= times.merge && r.cluster.ClusterVersion >= topology.ClusterVersion7
 	for position := range points {
 		r.identifyPoint(&points[position], hashes[position], times)
 	}
 	r.mergeLegacyDeltas(points, times)
 	return nil
+}
+
+// addPodHashes completes the DiscardedLabels of the rows from the pod switch on.
+func (r *request) addPodHashes(ctx context.Context) (switchTime int64, err error) {
+	switchTime, newestTime := int64(math.MinInt64), int64(math.MinInt64)
+	for index := range r.batch.PodHashes {
+		newestTime = max(newestTime, r.batch.Rows[index].Timestamp)
+	}
+	if target := &r.service.podSwitch; len(r.batch.PodHashes) > 0 && r.hasSwitch(target) {
+		switchTime, err = r.findSwitchTime(ctx, target, newestTime)
+	}
+	for index, hash := range r.batch.PodHashes {
+		if row := &r.batch.Rows[index]; row.Timestamp >= switchTime {
+			row.DiscardedLabels += hash
+		}
+	}
+	return switchTime, err
 }
 
 func (r *request) identifyPoint(point *otlp.PointRows, hashes deltaHashes, times switchTimes) {
@@ -118,6 +140,9 @@ func (r *request) identifyCumulativeRow(point *otlp.PointRows, index int, times 
 	if row.Timestamp < times.identity || point.IsLegacy {
 		return point.Fingerprint
 	}
+	if hasPodHash := index < len(r.batch.PodHashes) && r.batch.PodHashes[index] != 0; hasPodHash && row.Timestamp >= times.pod && row.Timestamp-topology.LookbackDelta < times.pod {
+		return 0
+	}
 	if mergedHash := row.DiscardedLabels; mergedHash != 0 {
 		// A failed scrape lacks the labels of its target's target_info. Its target may return with other ones.
 		if point.Scraped != nil && (r.failedScrapes[scrapeKey{point.Scraped, row.Timestamp}] || r.isStaleMarker(row)) {
@@ -165,7 +190,7 @@ func (r *request) getHiddenHash(point *otlp.PointRows, index int) uint64 {
 
 // findSwitchTimes takes, for each switch, the newest timestamp that depends on it.
 func (r *request) findSwitchTimes(ctx context.Context, newest switchTimes) (times switchTimes, err error) {
-	times = switchTimes{math.MinInt64, math.MinInt64}
+	times = switchTimes{identity: math.MinInt64, merge: math.MinInt64}
 	if target := &r.service.identitySwitch; r.hasSwitch(target) {
 		times.identity, err = r.findSwitchTime(ctx, target, newest.identity)
 	}

@@ -26,8 +26,8 @@ type seriesEnding struct {
 	sender partition.SenderID
 	// labelCount, unless it is 0, skips the series with another number of labels.
 	labelCount int
-	// needsSuccessor skips the series that no other one of the selection replaces.
-	needsSuccessor bool
+	// up, unless it is empty, is one of the selection. It skips all series but those that isReplacedInfo finds for it.
+	up labels.Labels
 	// markedSeries, if it is set, skips all unless one of those has a stale marker at the timestamp of that selection.
 	markedSeries *recentSelection
 }
@@ -145,10 +145,7 @@ func (s *Service) endSeries(ctx context.Context, id topology.PartitionID, ending
 		output.SetTenant(getTenant(ctx))
 		for index := range page {
 			found, ending := &page[index], &endings[page[index].selectionIndex]
-			isSuccessor := func(other recentSeries) bool {
-				return other.selectionIndex == found.selectionIndex && other.replacesAt(found, ending.timestamp)
-			}
-			if found.canEndAt(ending.timestamp) && (ending.labelCount == 0 || found.labels.Len() == ending.labelCount) && (!ending.needsSuccessor || slices.ContainsFunc(page, isSuccessor)) {
+			if found.canEndAt(ending.timestamp) && (ending.labelCount == 0 || found.labels.Len() == ending.labelCount) && (ending.up.IsEmpty() || isReplacedInfo(found, page, ending)) {
 				series := output.BindLabels(found.labels)
 				series.Sender, output.HasSenders = ending.sender, output.HasSenders || ending.sender != 0
 				output.AddFloat(&series, ending.timestamp, math.Float64frombits(value.StaleNaN))

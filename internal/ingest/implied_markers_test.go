@@ -256,3 +256,18 @@ func TestTargetThatFailsForOneReplicaHasBothValuesOfUp(t *testing.T) {
 	}
 	require.Subset(t, listLiveSeries(cluster.listSamples(), 53_000), []string{"up=0", "up=1"})
 }
+
+// The label team of their points tells the two apart, and target_info lacks it.
+func TestTargetsOfOneInstanceKeepBothTheirInfos(t *testing.T) {
+	for _, phase := range []int64{0, 4000} {
+		cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), listRemovals("otel_resource_hash")["removal"]
+		for round := range int64(4) {
+			change.saveExports(cluster.nodes[0], formatScrape(round*15_000, []string{"version", "1"}, "up=1"))
+			change.saveExports(cluster.nodes[0], strings.ReplaceAll(formatScrape(round*15_000+phase, nil, "up=1"), "a.b", "proxy"))
+		}
+		samples := cluster.listSamples()
+		for offset := phase; offset < 60_000; offset += 3000 {
+			require.Equal(t, []string{"target_info=1", "target_info=1", "up=1", "up=1"}, listLiveSeries(samples, offset))
+		}
+	}
+}

@@ -61,23 +61,41 @@ func (n *testNode) sendRepeatedFailure(offset int64) string {
 	return listRemovals("otel_resource_hash")["removal"].sendRequest(n, n.service.ServeOTLP, body, "Content-Type", "application/json").Body.String()
 }
 
-// The scrapes of east arrive lag milliseconds after those of west.
-func TestTargetThatBeginsWithAFailureEndsNoOther(t *testing.T) {
+// The scrapes of east arrive lag rounds after those of west. The first failure is an expected failure: the correct result lacks it.
+func TestTargetThatBeginsWithAFailureSavesOnlyThat(t *testing.T) {
 	for _, interval := range []int64{10_000, 15_000, 60_000} {
-		for _, firstRound := range []int64{0, 3} {
-			for _, lag := range []int64{0, min(firstRound, 1)} {
-				cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
-				node := cluster.nodes[0]
-				for round := range int64(8) {
-					require.Equal(t, "{}", node.sendScrape(round*interval, "east", 1))
-					if offset := (round+lag)*interval + 4000; round >= firstRound {
-						require.Contains(t, node.sendRepeatedFailure(offset), "otlp-collision")
-						if round > 5 {
-							require.Contains(t, node.sendScrape(offset+1000, "west", 1000), "otlp-collision")
-						}
+		for _, test := range []struct{ firstRound, lag, phase int64 }{{0, 0, 4000}, {1, 0, 7000}, {3, 0, 4000}, {3, 1, 4000}} {
+			cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+			node, expected := cluster.nodes[0], slices.Repeat([]float64{1}, 8)
+			for round := range int64(8) {
+				require.Equal(t, "{}", node.sendScrape(round*interval, "east", 1))
+				if offset := (round+test.lag)*interval + test.phase; round >= test.firstRound {
+					require.Equal(t, round > 0 && round == test.firstRound, node.sendRepeatedFailure(offset) == "{}", "%d %v %d", interval, test, round)
+					if round > 5 || test.lag == 0 && test.firstRound == 3 {
+						require.Contains(t, node.sendScrape(offset+1000, "west", 1000), "otlp-collision")
 					}
 				}
-				require.Equal(t, slices.Repeat([]float64{1}, 8), cluster.listValues("up"))
+			}
+			if test.firstRound > 0 {
+				expected = slices.Insert(expected, int(test.firstRound+test.lag)+1, 0)
+			}
+			require.Equal(t, expected, cluster.listValues("up"))
+		}
+	}
+}
+
+// The Collector restarts with another phase after the third scrape. An empty region is a failed scrape.
+func TestFailureAfterARestartOfTheCollectorIsNoCollision(t *testing.T) {
+	for _, regions := range [][]string{{"", "east", "east", "", "west", "west"}, {"", "", "", "west"}} {
+		for _, phase := range []int64{-6000, 3000} {
+			node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+			for round, region := range append([]string{"east", "east", "east"}, regions...) {
+				offset := int64(round)*10_000 + phase*int64(min(round/3, 1))
+				if region == "" {
+					require.Equal(t, "{}", node.sendRepeatedFailure(offset), "%v %d", regions, round)
+				} else {
+					require.Equal(t, "{}", node.sendScrape(offset, region, 1), "%v %d", regions, round)
+				}
 			}
 		}
 	}
@@ -169,21 +187,42 @@ func (n *testNode) relayPoint(pod string, startOffset, offset int64, value float
 	return labelChange{rules: listReplicaRules("host_name")}.sendPoints(n, point)
 }
 
-func TestRelayedStreamContinuesThroughAnUpgradeAndRestarts(t *testing.T) {
+func TestRelayedStreamContinuesThroughRestarts(t *testing.T) {
 	for _, startOffset := range []int64{-60_000, -100 * 3_600_000, -testNow} {
-		cluster, pod := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), "first"
-		cluster.layout.ClusterVersion = topology.ClusterVersion7
+		node, pod := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0], "first"
 		for round := range int64(12) {
-			switch round {
-			case 3:
-				cluster.layout.ClusterVersion = topology.ClusterVersion8
-			case 6: // The producer restarts.
+			if round == 6 { // The producer restarts.
 				startOffset = round*10_000 - 3000
-			case 9:
-				pod = "second"
+			} else if round%3 == 0 {
+				pod = fmt.Sprint(round)
 			}
-			require.Empty(t, cluster.nodes[0].relayPoint(pod, startOffset, round*10_000, 1), round)
+			require.Empty(t, node.relayPoint(pod, startOffset, round*10_000, 1), round)
 		}
+	}
+}
+
+func TestPodSwitchRefusesNoPointOfOneStream(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster.layout.ClusterVersion, cluster.layout.FoundingVersion = topology.ClusterVersion7, topology.ClusterVersion7
+	node := cluster.nodes[0]
+	sendRounds := func(rounds ...int64) {
+		for _, round := range rounds {
+			require.Empty(t, node.relayPoint("gateway", -60_000, round*40_000+round*round*100, 1), round)
+		}
+	}
+	sendRounds(0, 1, 3)
+	cluster.layout.ClusterVersion, cluster.documents.values[topology.PodSwitchDocument] = topology.ClusterVersion8, fmt.Append(nil, testNow+170_000)
+	sendRounds(2, 3, 5, 4, 6, 7, 8, 9, 10, 12, 11, 13)
+	require.Contains(t, node.relayPoint("other", -60_000, 545_000, 1), "otlp-collision")
+}
+
+func TestPodWithAnotherStartDoesNotTakeOverOnSchedule(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	for round := range int64(5) {
+		if round >= 3 {
+			require.Contains(t, node.relayPoint("y", 15_000, round*10_000-20, 5000), "otlp-collision")
+		}
+		require.Empty(t, node.relayPoint("x", -60_000, round*10_000, 0))
 	}
 }
 

@@ -87,14 +87,9 @@ func (s *recentSeries) findSampleAfter(timestamp int64, state sampleState) int {
 	return -1
 }
 
-// replacesAt reports whether s has a value at timestamp, and either starts there or has had one since the last of other.
-func (s *recentSeries) replacesAt(other *recentSeries, timestamp int64) bool {
+func (s *recentSeries) hasValueAt(timestamp int64) bool {
 	index, hasSample := s.searchSamples(timestamp)
-	if !hasSample || s.samples[index].state == stateEnded {
-		return false
-	}
-	otherIndex, _ := other.searchSamples(timestamp)
-	return s.getStateAt(timestamp-1) == stateEnded || otherIndex > 0 && other.samples[otherIndex-1].timestamp < s.samples[index-1].timestamp
+	return hasSample && s.samples[index].state != stateEnded
 }
 
 func (s *recentSeries) estimateBytes() int {

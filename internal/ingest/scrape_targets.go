@@ -47,6 +47,8 @@ type scrapedResource struct {
 // failureMetrics matches the series of a failed scrape.
 var failureMetrics = labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, otlp.UpName+"|"+otlp.TargetInfoName+"|scrape_.+")
 
+var upAndInfoMetrics = labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, otlp.UpName+"|"+otlp.TargetInfoName)
+
 type scrapeKey struct {
 	resource  *otlp.Resource
 	timestamp int64
@@ -131,8 +133,8 @@ func (s *scrape) mayAffect(up *recentSeries) bool {
 func (s *Service) endTargets(ctx context.Context, id topology.PartitionID, scrapes []*scrape, end func(...seriesEnding) error) error {
 	for _, scrape := range scrapes {
 		if scrape.isHashRemoved && !scrape.hasOnlyMarkers() {
-			ending := scrape.newEnding(scrape.labels, scrape.timestamp, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, otlp.TargetInfoName))
-			ending.minSeriesCount, ending.needsSuccessor = 2, true
+			ending := scrape.newEnding(scrape.labels, scrape.timestamp, upAndInfoMetrics)
+			ending.minSeriesCount, ending.up = 3, scrape.labels
 			if err := end(ending); err != nil {
 				return err
 			}
@@ -159,6 +161,23 @@ func (s *Service) endTargets(ctx context.Context, id topology.PartitionID, scrap
 		}
 		return nil
 	})
+}
+
+// isReplacedInfo reports whether the last sample of info is from an earlier scrape of the target of
+// ending, and the one at its timestamp has had another target_info. Both are sought in page.
+func isReplacedInfo(info *recentSeries, page []recentSeries, ending *seriesEnding) bool {
+	isInfo := func(series *recentSeries) bool {
+		return series.labels.Get(model.MetricNameLabel) == otlp.TargetInfoName
+	}
+	count, _ := info.searchSamples(ending.timestamp)
+	lastTime, isOfTarget, hasSuccessor := info.samples[count-1].timestamp, false, false
+	for index := range page {
+		if other := &page[index]; other.selectionIndex == info.selectionIndex {
+			isOfTarget = isOfTarget || other.hasValueAt(lastTime) && labels.Equal(other.labels, ending.up)
+			hasSuccessor = hasSuccessor || other.hasValueAt(ending.timestamp) && !other.hasValueAt(lastTime) && isInfo(other)
+		}
+	}
+	return isOfTarget && hasSuccessor && isInfo(info)
 }
 
 // describeResources takes the labels of target_info by their hash. It omits the other resources

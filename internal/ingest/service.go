@@ -119,6 +119,7 @@ type Service struct {
 	documentLock   chan struct{}
 	identitySwitch upgradeSwitch // see identity.go
 	mergeSwitch    upgradeSwitch // likewise
+	podSwitch      upgradeSwitch // likewise
 
 	// The fields below serve the OTLP points that keep the labels of release 7a90b46.
 	labelSwitch   upgradeSwitch
@@ -149,6 +150,9 @@ func New(config Config) *Service {
 	}
 	s.mergeSwitch = upgradeSwitch{
 		version: topology.ClusterVersion7, documentKey: topology.MergeSwitchDocument, logMessage: "The OTLP deltas of merged streams keep their identities from this time on",
+	}
+	s.podSwitch = upgradeSwitch{
+		version: topology.ClusterVersion8, documentKey: topology.PodSwitchDocument, logMessage: "Pod names that rules remove keep OTLP streams apart from this time on",
 	}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)

@@ -97,6 +97,7 @@ func (s *Service) ScheduleSwitches(ctx context.Context) {
 	s.scheduleSwitch(ctx, &s.labelSwitch)
 	s.scheduleSwitch(ctx, &s.identitySwitch)
 	s.scheduleSwitch(ctx, &s.mergeSwitch)
+	s.scheduleSwitch(ctx, &s.podSwitch)
 }
 
 func (s *Service) scheduleSwitch(ctx context.Context, target *upgradeSwitch) {

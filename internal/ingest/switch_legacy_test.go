@@ -177,3 +177,17 @@ func TestNamedStreamEndsAnUnnamedOneAtTheLabelSwitch(t *testing.T) {
 	}
 	require.EqualValues(t, 1, sumLiveSeries(cluster.listSamples(), "m", testNow+2500))
 }
+
+// This is an expected failure: all three deltas are saved, and the correct reply has no refusal.
+func TestExpiredResendOfMovedLegacyDeltasIsRefused(t *testing.T) {
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+	var points []otlptest.Point
+	for offset := range int64(3) {
+		points = append(points, otlptest.Point{Stream: otlptest.Stream{Name: "m", Kind: otlptest.DeltaSum}, Start: testNow*1e6 + offset, End: testNow*1e6 + offset + 1, Value: 1})
+	}
+	cluster.nodes[0].savePoints(points...)
+	cluster.finishUpgrade(60_000)
+	cluster.closeEpoch(testNow + 2*topology.MaxLateness)
+	rejectedCount, _ := cluster.nodes[1].sendPoints(points...)
+	require.Equal(t, 2, rejectedCount)
+}

@@ -27,7 +27,7 @@ type tenantState struct {
 // changeLabels gives the rows of a client's request their final labels.
 func (r *request) changeLabels(ctx context.Context, extraLabels map[string]string) error {
 	r.batch.SetLabels(extraLabels)
-	r.sourceHashes = r.sourceHashes[:0]
+	r.sourceHashes, r.batch.PodHashes = r.sourceHashes[:0], nil
 	if tenants := r.service.config.Tenants; tenants != nil {
 		if err := tenant.ConfirmAccess(ctx); err != nil {
 			return err

@@ -105,17 +105,15 @@ const (
 	hasEnded = 1 << 33
 	// hasCollision is set if the ownership has refused a sample since maxTime reached its current
 	// multiple of topology.LookbackDelta, and hadCollision if it did so during the previous multiple.
-	// From topology.ClusterVersion8 on, the first sample of the owner after a refusal sets hadCollision too, which thus shows a concurrent stream.
+	// From topology.ClusterVersion8 on, hasCollision alone is a suspicion, and hadCollision shows a concurrent stream; see judgeCollision.
 	hasCollision  = 1 << 34
 	hadCollision  = 1 << 35
 	firstAgeShift = 36
+	maxFirstAge   = 1<<(64-firstAgeShift) - 2
 )
 
 // extendTo takes the timestamp of a sample of o after its maxTime.
-func (o *ownership) extendTo(timestamp int64, confirmsCollision bool) {
-	if confirmsCollision {
-		o.fingerprint |= o.fingerprint & hasCollision << 1
-	}
+func (o *ownership) extendTo(timestamp int64) {
 	if timestamp/topology.LookbackDelta != o.maxTime/topology.LookbackDelta {
 		o.fingerprint = o.fingerprint&^(hasCollision|hadCollision) | o.fingerprint&hasCollision<<1
 	}
@@ -135,7 +133,7 @@ func (o ownership) hasConcurrentStream(timestamp int64) bool {
 // setFirstSample takes the MergeTag of a sample that precedes all others of o.
 func (o *ownership) setFirstSample(tag MergeTag, timestamp int64, recordsStart bool) {
 	o.minTime, o.fingerprint = timestamp, o.fingerprint&(1<<firstAgeShift-1)
-	if recordsStart && tag.getAge()+1 < 1<<(64-firstAgeShift) {
+	if recordsStart && tag.getAge() <= maxFirstAge {
 		o.fingerprint |= uint64(tag.getAge()+1) << firstAgeShift
 	}
 }
@@ -152,10 +150,18 @@ func (o ownership) startsAfter(timestamp int64) bool {
 	return isKnown && startTime > timestamp
 }
 
-// mayHaveStart reports whether the stream of o can have the age of a MergeTag at timestamp. It can have restarted since its first sample.
-func (o ownership) mayHaveStart(timestamp, age int64) bool {
-	startTime, isKnown := o.getStart()
-	return !isKnown || timestamp-age > o.minTime || min(timestamp-startTime, math.MaxUint32) == age
+// hasStart reports whether the sample of tag at timestamp has the start of the first one of o, or both are too old to be recorded.
+func (o ownership) hasStart(tag MergeTag, timestamp int64) bool {
+	if startTime, isKnown := o.getStart(); isKnown {
+		return min(timestamp-startTime, math.MaxUint32) == tag.getAge()
+	}
+	return tag.getAge() > maxFirstAge
+}
+
+// isRestartedBy takes a sample of o after its last one. A new ownership then records the start, unless that moves with each sample.
+func (o ownership) isRestartedBy(tag MergeTag, timestamp int64) bool {
+	_, isKnown := o.getStart()
+	return !o.hasStart(tag, timestamp) && (!isKnown || o.fingerprint&hasFixedStart != 0 && timestamp-tag.getAge() > o.minTime)
 }
 
 // admitMergedSample is admitSample for senderStreams, whose ownerships are disjoint but can be under a lookback apart.
@@ -173,19 +179,22 @@ func (t *instrumentTable) admitMergedSample(check *streamCheck, index int) bool 
 	}
 	switch hasPrevious, hasNext := next > 0, next < len(spans); {
 	case recordsStart && tag == EndingTag:
-		if hasPrevious && check.isForeignEnding(index, &spans[next-1]) {
-			recordCollision()
-			return false
-		} else if hasPrevious && timestamp > spans[next-1].maxTime && !spans[next-1].hasConcurrentStream(timestamp) {
-			spans[next-1].fingerprint |= hasEnded
-		}
+		return !hasPrevious || check.admitEnding(index, &spans[next-1])
 	case hasPrevious && isOwn(spans[next-1]):
 		own := &spans[next-1]
-		if recordsStart && timestamp > own.maxTime && startTime < own.maxTime {
+		if timestamp <= own.maxTime {
+			break
+		} else if recordsStart && startTime < own.maxTime {
 			own.fingerprint |= hasFixedStart
 		}
-		if timestamp > own.maxTime {
-			own.extendTo(timestamp, check.samples != nil)
+		extended := *own
+		check.judgeCollision(index, &extended)
+		if extended.extendTo(timestamp); check.samples == nil || !own.isRestartedBy(tag, timestamp) {
+			*own = extended
+		} else {
+			extended.fingerprint &^= hasFixedStart
+			extended.setFirstSample(tag, timestamp, recordsStart)
+			t.setOwnerships(id, slices.Insert(spans, next, extended))
 		}
 	case hasPrevious && timestamp <= spans[next-1].maxTime:
 		recordCollision()
@@ -194,7 +203,7 @@ func (t *instrumentTable) admitMergedSample(check *streamCheck, index int) bool 
 		spans[next].setFirstSample(tag, timestamp, recordsStart)
 	case hasNext && spans[next].collidesWith(added) && !spans[next].startsAfter(timestamp):
 		return false
-	case hasPrevious && spans[next-1].fingerprint&hasEnded == 0 && timestamp < spans[next-1].maxTime+topology.LookbackDelta &&
+	case hasPrevious && !check.hasEndedAt(index, &spans[next-1]) && timestamp < spans[next-1].maxTime+topology.LookbackDelta &&
 		(startTime <= spans[next-1].maxTime || slices.ContainsFunc(spans, mayMoveItsStart)) &&
 		!check.continuesStream(index, &spans[next-1], slices.ContainsFunc(spans, isOwn)):
 		recordCollision()

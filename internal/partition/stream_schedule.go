@@ -12,8 +12,8 @@ import (
 // with another hash continues the stream of an ownership if it comes when the owner's own is due, or once the owner is overdue.
 
 const (
-	// minScheduleTolerance is in milliseconds. The tolerance is otherwise 1/scheduleToleranceDivisor of the interval.
-	minScheduleTolerance, scheduleToleranceDivisor = 50, 50
+	// The tolerance of a schedule is 1/scheduleToleranceDivisor of its interval, within these bounds in milliseconds.
+	scheduleToleranceDivisor, minScheduleTolerance, maxScheduleTolerance = 50, 50, 300
 	// usualInterval, in milliseconds, stands in while a series has one sample.
 	usualInterval = 15_000
 )
@@ -24,7 +24,7 @@ type schedule struct {
 	isAssumed          bool
 }
 
-// findSchedule takes the median gap, which outlasts missing samples and foreign ones. The store
+// findSchedule takes the gap at two thirds by length, which outlasts some missing samples and a foreign one. The store
 // lacks those of the current write, so isKnown can be false for an owner with several samples.
 func findSchedule(samples *store.Store, id store.SeriesID, owner *ownership) (_ schedule, isKnown bool) {
 	timestamps := samples.ListTimestamps(id, owner.maxTime-topology.LookbackDelta, owner.maxTime)
@@ -36,17 +36,17 @@ func findSchedule(samples *store.Store, id store.SeriesID, owner *ownership) (_ 
 		gaps[index] = timestamps[index+1] - timestamps[index]
 	}
 	slices.Sort(gaps)
-	return schedule{owner.maxTime, gaps[(len(gaps)-1)/2], false}, true
+	return schedule{owner.maxTime, gaps[len(gaps)*2/3], false}, true
 }
 
 func (s schedule) getDistance(timestamp int64) int64 {
 	return max(timestamp-s.lastTime, s.lastTime-timestamp)
 }
 
-// includes reports whether timestamp is a multiple of the interval away from the last sample.
+// includes reports whether timestamp is a multiple of the interval away from the last sample, and not that sample.
 func (s schedule) includes(timestamp int64) bool {
-	tolerance := max(s.interval/scheduleToleranceDivisor, minScheduleTolerance)
-	return (s.getDistance(timestamp)+tolerance)%s.interval <= 2*tolerance
+	tolerance, distance := min(max(s.interval/scheduleToleranceDivisor, minScheduleTolerance), maxScheduleTolerance), s.getDistance(timestamp)
+	return distance > s.interval/2 && (distance+tolerance)%s.interval <= 2*tolerance
 }
 
 // isDistant reports whether two samples of the owner belong between its last one and timestamp.
@@ -79,14 +79,13 @@ type streamKey struct {
 // takes the series over. isReturning is set if its stream has an earlier ownership.
 func (c *streamCheck) continuesStream(index int, owner *ownership, isReturning bool) bool {
 	id, timestamp := c.write.references[index], c.write.timestamps[index]
-	if c.samples == nil || owner.fingerprint&hadCollision != 0 || !owner.mayHaveStart(timestamp, c.write.mergeTags[index].getAge()) {
+	if c.samples == nil || owner.fingerprint&hadCollision != 0 || !owner.hasStart(c.write.mergeTags[index], timestamp) {
 		return false
 	}
 	found, isKnown := findSchedule(c.samples, id, owner)
 	isOverdue := !found.isAssumed && found.isDistant(timestamp)
 	// Two streams that are half an interval apart have one schedule together, and must not alternate.
-	isDue := isKnown && owner.fingerprint&hasCollision == 0 && (!isReturning || owner.minTime < owner.maxTime) &&
-		found.includes(timestamp) && found.getDistance(timestamp) > found.interval/2
+	isDue := isKnown && owner.fingerprint&hasCollision == 0 && (!isReturning || owner.minTime < owner.maxTime) && found.includes(timestamp)
 	return (isDue || isOverdue) && c.findNewestTime(streamKey{id, c.write.getSender(index), uint32(owner.fingerprint)}) < timestamp
 }
 
@@ -101,24 +100,63 @@ func (c *streamCheck) findNewestTime(key streamKey) int64 {
 	return c.newestTimes[key]
 }
 
-// isForeignEnding reports whether the sample with EndingTag at index is that of another target than owner.
-func (c *streamCheck) isForeignEnding(index int, owner *ownership) bool {
+// admitEnding reports whether the sample with EndingTag at index can be that of the target of owner, and records it there.
+func (c *streamCheck) admitEnding(index int, owner *ownership) bool {
 	timestamp := c.write.timestamps[index]
 	hasCollided := owner.refusesEnding(timestamp)
-	// A scrape with stale markers follows a success, which would have collided if it were another target's.
-	if c.samples == nil || !hasCollided && (owner.fingerprint&hasEnded != 0 || timestamp >= owner.maxTime+topology.LookbackDelta || c.hasStaleMarkers(index)) {
-		return hasCollided
-	}
-	found, isKnown := findSchedule(c.samples, c.write.references[index], owner)
+	isForeign, isSuspect := hasCollided, false
 	switch {
-	case !isKnown:
-		return hasCollided
-	case found.includes(timestamp) && found.getDistance(timestamp) > found.interval/2:
-		return false
-	case found.isDistant(timestamp):
-		return hasCollided && found.isAssumed || owner.hasConcurrentStream(timestamp)
+	case c.samples == nil:
+	case owner.isSuspectOfEnding() || timestamp >= owner.maxTime+topology.LookbackDelta:
+		isForeign = false
+	// A scrape with stale markers follows a success, which would have collided if it were another target's.
+	case hasCollided || owner.fingerprint&hasEnded == 0 && !c.hasStaleMarkers(index):
+		switch found, isKnown := findSchedule(c.samples, c.write.references[index], owner); {
+		case !isKnown:
+		case found.includes(timestamp):
+			isForeign = false
+		case found.isDistant(timestamp):
+			isForeign = hasCollided && found.isAssumed || owner.hasConcurrentStream(timestamp)
+		default: // The first failure of a second target has the bytes of one after a restart of the owner's Collector.
+			isForeign, isSuspect = hasCollided || found.isAssumed, timestamp > owner.maxTime
+		}
 	}
-	return true
+	if isForeign || isSuspect {
+		owner.fingerprint |= hasCollision
+	}
+	if !isForeign && timestamp > owner.maxTime && !owner.hasConcurrentStream(timestamp) {
+		owner.fingerprint |= hasEnded
+	}
+	return !isForeign
+}
+
+// isSuspectOfEnding is set by a failed scrape that may be another target's, until the next sample of o.
+func (o ownership) isSuspectOfEnding() bool {
+	return o.fingerprint&(hasEnded|hasCollision|hadCollision) == hasEnded|hasCollision
+}
+
+// judgeCollision precedes the extension of owner by its sample at index. That shows a concurrent
+// stream if it follows a refusal, or if it keeps its schedule across a failure that has another.
+func (c *streamCheck) judgeCollision(index int, owner *ownership) {
+	if c.samples == nil || owner.fingerprint&hasCollision == 0 {
+		return
+	}
+	if owner.isSuspectOfEnding() {
+		if found, _ := findSchedule(c.samples, c.write.references[index], owner); !found.includes(c.write.timestamps[index]) {
+			owner.fingerprint &^= hasCollision
+			return
+		}
+	}
+	owner.fingerprint |= hadCollision
+}
+
+// hasEndedAt reports whether a failed scrape has ended the stream of owner by the time of the sample at index.
+func (c *streamCheck) hasEndedAt(index int, owner *ownership) bool {
+	if c.samples == nil || !owner.isSuspectOfEnding() {
+		return owner.fingerprint&hasEnded != 0
+	}
+	found, _ := findSchedule(c.samples, c.write.references[index], owner)
+	return found.getDistance(c.write.timestamps[index]) > found.interval
 }
 
 // hasStaleMarkers reports whether the write has one in the failed scrape of the sample at index.

@@ -93,3 +93,7 @@ const IdentitySwitchDocument = "otlp-identity-switch"
 // MergeSwitchDocument, from ClusterVersion7 on, holds the time from which the partitions of an upgraded
 // cluster add up the OTLP deltas of merged streams, each under its own identity, in decimal Unix milliseconds.
 const MergeSwitchDocument = "otlp-merge-switch"
+
+// PodSwitchDocument, from ClusterVersion8 on, holds the time from which a pod name that rules remove beside a
+// replica label keeps the OTLP streams of an upgraded cluster apart, in decimal Unix milliseconds. No stored sample depends on it.
+const PodSwitchDocument = "otlp-pod-switch"

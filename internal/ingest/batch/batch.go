@@ -83,6 +83,8 @@ type Batch struct {
 	ClockSpread int64
 	// MaxHistogramBuckets, unless it is 0, bounds the buckets, the spans and the custom bounds of a native histogram.
 	MaxHistogramBuckets int
+	// PodHashes has, for the first rows, what RelabelRows omits from Row.DiscardedLabels for the time before topology.PodSwitchDocument.
+	PodHashes []uint32
 	// RewritesTypedBounds makes le="1" and quantile="1" become "1.0" in the lines of text that follow the type histogram or summary.
 	RewritesTypedBounds bool
 	// HasDefaultTimestamps is set if a sample took Now as its timestamp.

@@ -23,22 +23,25 @@ func (r *Row) IsDropped() bool { return r.Partition == droppedPartition }
 func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	var sourceKey Span
 	var series Series
-	var discardedLabels uint32
+	var discardedLabels, podHash uint32
 	var scratch labels.ScratchBuilder
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for index := 0; index < len(b.Rows) && b.err == nil; index++ {
 		row := &b.Rows[index]
 		if index == 0 || row.key != sourceKey {
-			sourceKey, series, discardedLabels = row.key, Series{Hash: row.Hash, Partition: row.Partition, key: row.key}, 0
+			sourceKey, series, discardedLabels, podHash = row.key, Series{Hash: row.Hash, Partition: row.Partition, key: row.key}, 0, 0
 			if _, err := FormatLabelLimits.ValidateKey(b.GetKey(row)); err == nil {
 				source := decodeKey(&scratch, b.GetKey(row))
 				if result := RelabelSeries(builder, source, b.tenant, rules); result.IsEmpty() {
 					series.Partition = droppedPartition
 				} else if !labels.Equal(source, result) {
 					series = b.BindLabels(result)
-					discardedLabels = b.hashDiscardedByRules(sourceKey, series, source, result)
+					discardedLabels, podHash = b.hashDiscardedByRules(sourceKey, series, source, result)
 				}
 			}
+		}
+		if podHash != 0 {
+			b.PodHashes = append(append(b.PodHashes, make([]uint32, max(index-len(b.PodHashes), 0))...)[:index], podHash)
 		}
 		if b.rebindRow(row, series, discardedLabels); row.IsDropped() {
 			droppedCount++
@@ -53,21 +56,20 @@ const ResourceHashLabel = "otel_resource_hash"
 
 const podLabel = "k8s_pod_name"
 
-// hashDiscardedByRules returns the Row.DiscardedLabels of a series whose labels have changed from source to result.
-func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, result labels.Labels) uint32 {
+// hashDiscardedByRules returns the Row.DiscardedLabels and the element of PodHashes of a series whose labels have changed from source to result.
+func (b *Batch) hashDiscardedByRules(sourceKey Span, series Series, source, result labels.Labels) (hash, podHash uint32) {
 	hash, resourceHash := b.hashDiscardedLabels(sourceKey, series.key), source.Get(ResourceHashLabel)
 	switch {
 	case series.Sender == 0:
 	case source.Get(topology.TemporalityLabel) == topology.DeltaTemporality:
-		return 0 // Stored identities omit the labels that are discarded beside a new replica label. They cover the whole source.
+		return 0, 0 // Stored identities omit the labels that are discarded beside a new replica label. They cover the whole source.
 	case resourceHash != "" && resourceHash != result.Get(ResourceHashLabel):
 		hash -= hashDiscardedLabel(ResourceHashLabel, resourceHash) // The resource describes the replica, and can change when that restarts.
-		// Before cluster version 8, a partition cannot tell a renamed gateway from a second pod.
-		if pod := source.Get(podLabel); b.cluster.ClusterVersion < topology.ClusterVersion8 && pod != "" && pod != result.Get(podLabel) && result.Has(model.InstanceLabel) {
-			hash -= hashDiscardedLabel(podLabel, pod)
+		if pod := source.Get(podLabel); pod != "" && pod != result.Get(podLabel) && result.Has(model.InstanceLabel) {
+			podHash = hashDiscardedLabel(podLabel, pod)
 		}
 	}
-	return hash
+	return hash - podHash, podHash
 }
 
 // metaTenantLabel has the name of the tenant while the rules apply, as in Mimir.
