@@ -14,7 +14,7 @@
 Every start and end must be one that Prometheus's engine gives over the final samples, with its true time, and none may be missing, except those that need the repeated last samples of the dead host.
 `-max-page-delay 45s` also bounds each delay beyond the documented waits; that is off by default, since CI starves its tests. `-history-seeds` and `-history-duration` give more and longer runs.
 
-Eleven histories with 1,815 required transitions had no false and no missed one. The first bound on the delays was wrong twice, each time for rules over the pods:
+Sixteen histories of 1 to 4 minutes, with 3,976 required transitions, had no false and no missed one. The first bound on the delays was wrong twice, each time for rules over the pods:
 
 - A series that ends during a fault is awaited for 90 s, so with pod churn every kill of a node delays those alerts. That conflicts with A4. Without the wait, a successor in a retry would give a false page, against A1.
 - So is a series whose stale marker is late, which is a [known issue](../docs/known-issues.md#alerts).
