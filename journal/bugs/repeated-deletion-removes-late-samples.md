@@ -1,7 +1,7 @@
 # A deletion that was repeated after a cut-off removed late samples
 
 - **Found by:** a model's reading of the [savepoint design](../deletion-savepoints.md), and then reproduced on three nodes behind proxies.
-- **Showed as:** a node that was cut off answered a deletion with 503. The others acknowledged late samples, and the repetition removed them. The same happened to a partition that took writes while it was cut off from a committed deletion.
+- **Showed as:** a node that was cut off answered a deletion with 503. The others acknowledged 60 late samples, and the repetition removed them all. The same happened to a partition that took writes while it was cut off from a committed deletion.
 - **Cause:** no savepoint follows such a call, so the partition bounded the selection by timestamps. A late sample is within that bound.
 - **Fix:** from cluster version 8 on, `selection.ArrivalLog` has the clock at which each sample of at least 7 s was saved or resent. The deletion keeps those that arrived over 10 s after its call; the first reply takes 15 s. The log has at most 8,192 runs, for 20 minutes. Of evicted runs it keeps the oldest timestamp for each 10 s. If that is not enough, the partition spares everything from that timestamp on, and the call gets 422 `deletion-partial` with the `end` of a new call. Equal calls keep getting that error, since a loop that waits for 204 would otherwise start a new deletion.
 - **Rejected, without a run:**

@@ -121,30 +121,37 @@ func TestImmediateCallDoesNotEndAnUnconfirmedDeletion(t *testing.T) {
 	require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
 }
 
-// The deletion has ended before the backup, or is still pending in it. The target has a watermark, so it keeps none pending.
+// A cluster with its own samples cannot tell a repetition from the first call for those, so it takes no result.
 func TestRepetitionAfterARestoreIsNoNewDeletion(t *testing.T) {
-	for _, isApplied := range []bool{false, true} {
-		for _, isExpired := range []bool{false, true} {
+	for name, test := range map[string]struct{ isApplied, isExpired, isUsed, isJoined bool }{
+		"new cluster":                    {isApplied: true, isJoined: true},
+		"expired result":                 {isApplied: true, isExpired: true},
+		"used cluster":                   {isApplied: true, isUsed: true},
+		"used cluster, pending deletion": {isUsed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, "groups: []"))
 			source.WriteSteps(0, 8)
 			require.False(t, source.commitDeletion("load"))
-			if isApplied {
+			if test.isApplied {
 				source.writeUntilApplied()
 			}
 			published, state, err := source.OpenBackup(t.Context())
 			require.NoError(t, err)
-			target.Publish(published.Watermark)
-			if isExpired {
-				target.AdvanceLogClocks(resultLifetime)
+			if target.Clock.Store(published.Watermark); test.isExpired {
+				target.Clock.Add(resultLifetime)
+			} else if test.isUsed {
+				target.Publish(published.Watermark)
 			}
+			_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state})
+			require.NoError(t, err)
+			target.Publish(published.Watermark)
 			set := labels.FromStrings("__name__", "load", "instance", "sender")
 			target.SendSample(set, published.Watermark, 1)
-			for _, isKept := range []bool{!isExpired, false} { // The second call follows a 204, which a second run of the restore does not undo.
-				_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, Source: state})
-				require.NoError(t, err)
-				require.True(t, target.commitDeletion("load"))
+			for _, isKept := range []bool{test.isJoined, false} { // The second call follows a 204.
+				require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
 				require.Equal(t, isKept, target.HasSample(set, published.Watermark))
 			}
-		}
+		})
 	}
 }

@@ -40,23 +40,20 @@ func (s *deletionState) addRestoredResult(result DeletionResult, now int64) {
 	s.pruneUnreported(now)
 }
 
-// restoreResults takes those of the backup. A restore that keeps no deletion pending omits their samples, and so has applied them too.
+// restoreResults takes those of the backup, unless this cluster has a watermark. Its own samples can
+// then precede the first attempt, and an equal call may be the first for those.
 func (s *Service) restoreResults(ctx context.Context, restore Restore) error {
-	if len(restore.Source.DeletionResults)+len(restore.Source.Deletions) == 0 || !s.hasVersion8() {
+	if len(restore.Source.DeletionResults) == 0 || !restore.SkipsHistory || !s.hasVersion8() {
 		return nil
 	}
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	if err != nil || published.Watermark != 0 {
+		return err
+	}
 	return s.deletions.updateValue(ctx, func(next *deletionState) error {
-		addResult := func(result DeletionResult) {
+		for _, result := range restore.Source.DeletionResults {
 			result.Tenant = s.Config.Tenant.GetLabelValue()
 			next.addRestoredResult(result, s.getNow())
-		}
-		for _, result := range restore.Source.DeletionResults {
-			addResult(result)
-		}
-		for _, pending := range restore.Source.Deletions {
-			if next.getAdoption(s.Config.Tenant).RestoreID != restore.ID {
-				addResult(DeletionResult{pending, max(restore.HistoryEnd, pending.CommittedAt)})
-			}
 		}
 		return nil
 	})
