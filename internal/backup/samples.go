@@ -207,7 +207,7 @@ func (r *sampleRun) setTimeRange(maxProgress int64) error {
 // beginRestore announces a restore whose newest sample is at newestTime.
 func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restoredLabels ruleeval.RestoredLabels) (err error) {
 	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory, Labels: restoredLabels}
-	r.request.SourceID, r.request.HasOmission = r.sourceID, r.omission != ""
+	r.request.SourceID = r.sourceID
 	if len(r.manifest.Rules) > 0 {
 		if r.request.Source, err = decodeRules(r.manifest.Rules); len(r.request.Source.Namespaces) > 0 && r.epoch.ClusterVersion < topology.ClusterVersion5 {
 			err = fmt.Errorf("the backup has groups of the ruler API, which need cluster version %d, and the cluster is at %d; upgrade all its nodes", topology.ClusterVersion5, r.epoch.ClusterVersion)
@@ -221,7 +221,7 @@ func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restored
 	if err == nil {
 		r.isAdopted, err = r.sendBegin(ctx, beginRequest{Restore: &r.request})
 	}
-	if err == nil && !r.isAdopted && len(r.request.Source.Names) > 0 {
+	if err == nil && !r.isAdopted && len(r.request.Source.Names) > 0 && r.sourceID != r.epoch.ClusterID { // A cluster has had the samples of its own backup.
 		var plan recording.ImportPlan
 		_, plan, err = r.fetchPlan(ctx)
 		r.prematureNames = plan.PrematureNames[r.options.restoreID]
@@ -342,6 +342,8 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 	} else if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
+		return err
+	} else if err := r.replaceCorrectedPoints(ctx, files, omitted); err != nil {
 		return err
 	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
 		return err

@@ -232,13 +232,6 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	}, nil
 }
 
-// keepsTypedBounds reports whether an import keeps le and quantile as they are written after a "# TYPE", like the cluster's text writes.
-// An earlier cluster can have imported the same file with rewritten ones.
-func (s *Service) keepsTypedBounds() bool {
-	switchTime, _ := s.config.Coordinator.GetDocument(topology.IdentitySwitchDocument)
-	return s.config.Coordinator.Map().FoundingVersion >= topology.ClusterVersion8 && len(switchTime) == 0
-}
-
 // serveExport reads at the given epoch or, if that is 0, at the published one.
 func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.Reservation) ([]byte, error) {
 	request := exportRequest{tenant: tenant.FromContext(r.Context())}

@@ -25,3 +25,10 @@
 - **Fix:** the backup warns, and its manifest names the rule, as it does one whose points it omits. A restore into an empty cluster computes the right points. Any other restore names the rule, and exits with 1.
 - **Not fixed:** the values themselves. That needs the selection in maintained summaries, which is rejected above.
 - **Test:** `TestBackupNamesThePointsThatKeepTheDeletedShare`.
+
+## A tenant's points lost the share too early
+
+- **Found by:** `TestRestoredPointsLackTheShareOfAPendingDeletion`, once it ran for a named tenant.
+- **Showed as:** in a cluster with samples, the points before the deletion's watermark lacked the deleted series, which the source keeps in them.
+- **Cause:** the restore gives the tenant its groups, and a new rule computes the last 10 minutes, from inputs to which the deletion was already applied.
+- **Fix:** if the backup has a pending deletion, those rules start exactly where it ends. Otherwise they still start earlier, so that late samples correct their points.

@@ -273,23 +273,6 @@ func TestRulesOfALaterRestoredTenantContinueWhereTheBackupEnds(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 33}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end+3*minute))
 }
 
-// A sample of host b is late, and arrives between the two backups.
-func TestLaterBackupCorrectsTheRecordedPointsOfARestoredOne(t *testing.T) {
-	t.Parallel()
-	s, directory := newSite(t), t.TempDir()
-	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
-	source, target := s.startCluster(1, options), s.startCluster(1, options)
-	s.writeText(source, "anonymous", formatScrapes(`load{instance="a"}`, s.end-10*minute, s.end-3*minute+1))
-	s.queryTenant(source, "anonymous", "total", s.end-3*minute)
-	s.requireCommand(source, "backup", directory)
-	s.requireCommand(target, "restore", directory)
-	s.writeText(source, "anonymous", formatScrapes(`load{instance="b"}`, s.end-4*minute, s.end+1)+formatScrapes(`load{instance="a"}`, s.end-3*minute, s.end+1))
-	expected := s.queryTenant(source, "anonymous", "total[1h]", s.end)
-	s.requireCommand(source, "backup", directory)
-	s.requireCommand(target, "restore", directory)
-	require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[1h]", s.end))
-}
-
 // The backlog arrives while the command waits for its first chunk. The cluster has another partition count, and so gets samples.
 func TestRulesWaitDuringTheDownloadOfARestoreBySamples(t *testing.T) {
 	t.Parallel()
@@ -341,4 +324,56 @@ func TestRulesWaitDuringTheDownloadOfARestoreThatReplacesAnother(t *testing.T) {
 	require.NotContains(t, s.readStatus(target), "Restore:")
 	harness.AdvanceWatermark(t, target, s.end+minute)
 	require.Equal(t, map[string]float64{"{}": 25}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end+minute))
+}
+
+// Before each later backup, another host delivers late samples.
+func TestLaterBackupCorrectsTheRecordedPointsOfARestoredOne(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	start := s.end - 9*minute
+	for index, end := range []int64{s.end - 6*minute, s.end - 3*minute, s.end} {
+		s.writeText(source, "anonymous", formatScrapes(fmt.Sprintf(`load{instance="h%d"}`, index), max(start, end-4*minute), end+1))
+		expected := s.queryTenant(source, "anonymous", "total[1h]", end)
+		s.requireCommand(source, "backup", directory)
+		s.requireCommand(target, "restore", directory)
+		require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[1h]", end), "backup %d", index)
+	}
+}
+
+func TestLaterBackupKeepsTheRestoredPointsThatItsSourceHasDeleted(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	options := map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target, firstEnd := s.startCluster(1, options), s.startCluster(1, options), s.end-3*minute
+	s.writeText(source, "anonymous", formatScrapes("load", firstEnd-3*minute, firstEnd+1))
+	expected := s.queryTenant(source, "anonymous", "total[1h]", firstEnd)
+	s.requireCommand(source, "backup", directory)
+	s.requireCommand(target, "restore", directory)
+	s.sendAsAdmin(source, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {"load"}, "immediate": {"true"}}.Encode(), "", "anonymous")
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-minute, s.end+1))
+	s.queryTenant(source, "anonymous", "total", s.end)
+	s.requireCommand(source, "backup", directory)
+	s.requireCommand(target, "restore", directory)
+	require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[1h]", firstEnd))
+}
+
+// This is an expected failure. Only the converted backup shows its labels, so the lease holds every alert of the tenant for 10 minutes.
+func TestFailedDownloadIntoAnEmptyClusterLeavesItsLease(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 3})
+	s.writeHistory(source, "anonymous", 2, 2)
+	s.requireCommand(source, "backup", s3Target)
+	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	s.requireFailure(target, "restore", s3Target)
+	require.Contains(t, s.readStatus(target), "Restore:")
 }

@@ -54,6 +54,8 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	added.CommittedAt = call.startedAt
 	if err := tenant.ConfirmAccess(ctx); err != nil {
 		return call.recordFailure(err)
+	} else if err := s.saveAwaitingPoints(ctx, isImmediate); err != nil {
+		return call.recordFailure(err)
 	} else if isApplied, err := s.submitDeletion(ctx, added); err != nil {
 		return call.recordFailure(err)
 	} else if isApplied {

@@ -67,9 +67,26 @@ func (s *Service) SkipLostAlertSteps(ctx context.Context) error {
 // awaitsBackup reports whether the steps of a name after a time stay unstored until a restore. They delay no deletion, and outlast no input.
 func (s *Service) awaitsBackup(published topology.Published, recorded *ruleset.Recording, after int64) bool {
 	awaited := s.awaitedBackup.getValue()
-	return s.getNow() < awaited.StartedAt+maxBackupWait && slices.Contains(awaited.Tenants, s.Config.Tenant.String()) &&
-		published.Watermark-after < min(awaited.Retention/2, maxRefusalAge) && len(s.deletions.getValue().listPending(s.Config.Tenant)) == 0 &&
+	return s.isWaitingForBackup() && published.Watermark-after < min(awaited.Retention/2, maxRefusalAge) && len(s.deletions.getValue().listPending(s.Config.Tenant)) == 0 &&
 		findLastReadingTime(recorded, ruleeval.RunningRestore{NewestTime: awaited.NewestTime}) > after
+}
+
+func (s *Service) isWaitingForBackup() bool {
+	awaited := s.awaitedBackup.getValue()
+	return s.getNow() < awaited.StartedAt+maxBackupWait && slices.Contains(awaited.Tenants, s.Config.Tenant.String())
+}
+
+// saveAwaitingPoints precedes a deletion. An immediate one removes the unstored points of its samples. So this saves
+// those that only awaitsBackup keeps unstored.
+func (s *Service) saveAwaitingPoints(ctx context.Context, isImmediate bool) error {
+	if !isImmediate || !s.isWaitingForBackup() || len(s.ListRunningRestores()) > 0 {
+		return nil
+	}
+	published, err := s.Config.Cluster.WaitEpoch(ctx, 0)
+	if err != nil || published.Watermark == 0 {
+		return err
+	}
+	return s.storeAdoptedPoints(published, published.GetSettledTime())
 }
 
 // endBackupWait follows the last write of a restore.
@@ -102,7 +119,7 @@ func (s *Service) savePrematureNames(ctx context.Context, restore Restore) error
 }
 
 // listPrematureNames returns the names of the backup's rules that this cluster has continued without it: it has stored
-// points whose windows reach the backup, and has none of their raw inputs from before the backup's watermark.
+// points whose windows reach the backup, and has neither points nor raw inputs from before the backup's watermark.
 func (s *Service) listPrematureNames(ctx context.Context, restore Restore) (names []string, _ error) {
 	set := s.GetRuleSet()
 	published, err := s.Config.Cluster.SyncDocuments(ctx)
@@ -113,7 +130,7 @@ func (s *Service) listPrematureNames(ctx context.Context, restore Restore) (name
 	if err != nil {
 		return nil, err
 	}
-	olderNames = slices.DeleteFunc(olderNames, func(name string) bool { return set.Recordings[name] != nil || IsRuleMetric(name) })
+	olderNames = slices.DeleteFunc(olderNames, IsRuleMetric)
 	slices.Sort(olderNames)
 	readsOlderSamples := func(member *ruleset.Rule) bool {
 		return slices.ContainsFunc(member.Selectors, ruleeval.RestoredLabels{model.MetricNameLabel: olderNames}.CanMatch)
@@ -122,7 +139,7 @@ func (s *Service) listPrematureNames(ctx context.Context, restore Restore) (name
 		_, isShared := restore.Source.Names[name]
 		_, hasInputs := findInputAge(set.Recordings[name].Rules, readsOlderSamples, map[*ruleset.Rule]int64{})
 		lastTime := min(findLastReadingTime(set.Recordings[name], ruleeval.RunningRestore{Labels: restore.Labels, NewestTime: restore.NewestTime}), published.GetSettledTime())
-		if !isShared || hasInputs || lastTime <= restore.HistoryEnd {
+		if !isShared || hasInputs || slices.Contains(olderNames, name) || lastTime <= restore.HistoryEnd {
 			continue
 		}
 		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(name)}}, MinTime: restore.HistoryEnd + 1, MaxTime: lastTime, Limit: 1}

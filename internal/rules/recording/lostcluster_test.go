@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -79,4 +80,24 @@ func TestRestoreNamesThePointsThatWereStoredWithoutItsBackup(t *testing.T) {
 	complete.Write("load", "a", lostBackupEnd, 100)
 	complete.WriteSteps(0, 80)
 	require.Empty(t, complete.beginLostRestore())
+}
+
+func TestImmediateDeletionKeepsThePointsThatAwaitABackup(t *testing.T) {
+	node := startReplacement(t, 24*time.Hour)
+	node.WriteSteps(0, 80)
+	require.NoError(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
+	for _, last := range []int64{81, 140} {
+		node.Advance(startTime + last*pane)
+		require.Equal(t, []float64{21}, node.QueryAt("long", startTime+20*pane))
+	}
+}
+
+// The deletion has left the cluster no input from before the backup.
+func TestRestoreNamesNoPointsThatWereStoredBeforeTheirInputsWereDeleted(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, windowRules))
+	node.Write("load", "a", lostBackupEnd, 100)
+	node.Advance(lostBackupEnd)
+	node.WriteSteps(0, 80)
+	require.NoError(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
+	require.Empty(t, node.beginLostRestore())
 }

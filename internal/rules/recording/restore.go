@@ -93,9 +93,8 @@ type Restore struct {
 	// SkipsHistory is that of the run's ImportPlan.
 	SkipsHistory bool        `json:"skipsHistory"`
 	Source       BackupState `json:"source"`
-	// SourceID identifies the cluster of the backup, or is empty. HasOmission reports that the backup lacks unstored points.
-	SourceID    string `json:"sourceId,omitempty"`
-	HasOmission bool   `json:"hasOmission,omitempty"`
+	// SourceID identifies the cluster of the backup, or is empty.
+	SourceID string `json:"sourceId,omitempty"`
 	// Labels describes the series that the run sends. It needs topology.ClusterVersion6.
 	Labels ruleeval.RestoredLabels `json:"labels,omitempty"`
 }
@@ -112,11 +111,11 @@ type Adoption struct {
 func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted bool, err error) {
 	if restore.SkipsHistory {
 		err = s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
-			// A later backup of the adopted source has the points that moveStart would store, with the corrections of late samples.
-			if restore.SourceID != "" && restore.SourceID == start.AdoptedSourceID && !restore.HasOmission && min(restore.HistoryEnd, start.AlertSince) > start.RecordingSince {
-				start.IsAdopted = false
-			}
+			previousSince := start.RecordingSince
 			err := s.moveStart(ctx, published, start, restore.HistoryEnd, 0)
+			if published.Watermark == 0 || start.RecordingSince != previousSince {
+				start.RestoredSourceID = restore.SourceID
+			}
 			if start.RestoredThrough = max(start.RestoredThrough, restore.NewestTime); published.Watermark == 0 && s.hasVersion3() {
 				isAdopted = len(restore.Source.Definitions) > 0 && start.RecordingSince == restore.HistoryEnd
 				if start.AdoptedSourceID = ""; isAdopted {

@@ -31,18 +31,26 @@ func (n Namespaces) HasEqualGroup(namespace string, group Group) bool {
 
 type restoredHistoryKey struct{}
 
+type restoredHistory struct {
+	end          int64
+	hasDeletions bool
+}
+
 // WithRestoredHistory marks a change of the rule set as that of a restore, whose backup has the recorded points through historyEnd.
-func WithRestoredHistory(ctx context.Context, historyEnd int64) context.Context {
-	return context.WithValue(ctx, restoredHistoryKey{}, historyEnd)
+// With hasDeletions, the cluster would compute others, since it lacks the samples of the backup's pending deletions.
+func WithRestoredHistory(ctx context.Context, historyEnd int64, hasDeletions bool) context.Context {
+	return context.WithValue(ctx, restoredHistoryKey{}, restoredHistory{historyEnd, hasDeletions})
 }
 
 // continueRestoredHistory follows prepareToReplace. In a change of WithRestoredHistory, the names that are new to previous start
-// where the backup ends, if that is earlier than usual. A name that a rule of previous reads must not change that rule's points.
+// where the backup ends, if that is earlier than usual or it hasDeletions. A name that a rule of previous reads must not change that rule's points.
 func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
-	historyEnd, _ := ctx.Value(restoredHistoryKey{}).(int64)
-	for i := 0; historyEnd != 0 && i < len(d.Rules); i++ {
+	history, _ := ctx.Value(restoredHistoryKey{}).(restoredHistory)
+	for i := 0; history.end != 0 && i < len(d.Rules); i++ {
 		if definition := &d.Rules[i]; definition.IsRecording && previous.Recordings[definition.Name] == nil && !previous.isReadByRecording(definition.Name) {
-			definition.Since = min(definition.Since, historyEnd-max(0, definition.QueryOffset.Milliseconds()))
+			if end := history.end - max(0, definition.QueryOffset.Milliseconds()); end < definition.Since || history.hasDeletions && definition.Since != 0 {
+				definition.Since = end
+			}
 		}
 	}
 }
