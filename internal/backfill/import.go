@@ -52,8 +52,6 @@ type Options struct {
 	StateFile string
 	// ExternalLabels are added to each series that lacks them, as remote write adds Prometheus's.
 	ExternalLabels map[string]string
-
-	keepsTypedBounds bool
 }
 
 // Import saves the samples of options.Paths in a cluster, and returns when they can be queried. If
@@ -61,11 +59,9 @@ type Options struct {
 // Without client.Tenant, a block of Mimir or Cortex keeps its tenant if the cluster has tenants.
 func Import(ctx context.Context, client api.Client, options Options, progress *backup.Progress) (result Result, err error) {
 	// A wrong address or token fails before the sources are read.
-	uploader, err := backup.NewUploader(ctx, client, progress)
-	if err != nil {
+	if _, err := backup.NewUploader(ctx, client, progress); err != nil {
 		return result, err
 	}
-	options.keepsTypedBounds = uploader.KeepsTypedBounds()
 	units, err := listUnits(ctx, options, progress)
 	if err != nil {
 		return result, err
@@ -136,7 +132,7 @@ func listUnits(ctx context.Context, options Options, progress *backup.Progress) 
 		case info.IsDir():
 			found, err = listBlockUnits(ctx, path, options.ExternalLabels)
 		case info.Mode().IsRegular():
-			found, err = listTextUnits(ctx, path, textUnitBytes, options.keepsTypedBounds)
+			found, err = listTextUnits(ctx, path, textUnitBytes)
 			for index, text := range found {
 				found[index] = unit{key: fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), source: source{name: path, isText: true}, read: func(visit func(backup.Series) error) error {
 					return text.read(addLabels(options.ExternalLabels, visit))

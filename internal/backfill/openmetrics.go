@@ -63,8 +63,7 @@ type textLine struct {
 }
 
 // listTextUnits parses an OpenMetrics file and divides it into units of about unitBytes, in time order.
-// Without keepsTypedBounds, their le and quantile after a "# TYPE" are rewritten, as by promtool.
-func listTextUnits(ctx context.Context, path string, unitBytes int64, keepsTypedBounds bool) (units []unit, err error) {
+func listTextUnits(ctx context.Context, path string, unitBytes int64) (units []unit, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -92,21 +91,19 @@ func listTextUnits(ctx context.Context, path string, unitBytes int64, keepsTyped
 	}
 	for number, ranges := range index.groupRuns(unitBytes) {
 		units = append(units, unit{key: fmt.Sprintf("%x#%d", content.Sum128().Bytes(), number), read: func(visit func(backup.Series) error) error {
-			return readTextSeries(path, ranges, keepsTypedBounds, visit)
+			return readTextSeries(path, ranges, visit)
 		}})
 	}
 	return units, err
 }
 
-// readText returns the samples of the ranges and, unless omitsTypes, their types as a complete exposition,
-// and the position in the file of each of its lines.
-func readText(file io.ReaderAt, ranges []textRange, omitsTypes bool) (text []byte, lines []textLine, err error) {
+// readText returns the samples and types of the ranges as a complete exposition, and the
+// position in the file of each of its lines.
+func readText(file io.ReaderAt, ranges []textRange) (text []byte, lines []textLine, err error) {
 	for _, r := range ranges {
-		if !omitsTypes {
-			text, lines = append(text, r.typeLine+"\n"...), append(lines, textLine{r.firstLine - 1, r.offset})
-		}
+		text, lines = append(text, r.typeLine+"\n"...), append(lines, textLine{r.firstLine - 1, r.offset})
 		err = scanLines(io.NewSectionReader(file, r.offset, r.size), r.firstLine, func(line []byte, number int, end int64) error {
-			if line[0] != '#' || !omitsTypes && bytes.HasPrefix(line, []byte("# TYPE ")) {
+			if line[0] != '#' || bytes.HasPrefix(line, []byte("# TYPE ")) {
 				text, lines = append(append(text, line...), '\n'), append(lines, textLine{number, r.offset + end})
 			}
 			return nil
@@ -119,8 +116,8 @@ func readText(file io.ReaderAt, ranges []textRange, omitsTypes bool) (text []byt
 }
 
 // parseText calls visit with the parser at each sample of the ranges, and with the last "# TYPE" before it.
-func parseText(file io.ReaderAt, ranges []textRange, omitsTypes bool, visit func(parser textparse.Parser, line textLine, typeLine []byte)) error {
-	text, lines, err := readText(file, ranges, omitsTypes)
+func parseText(file io.ReaderAt, ranges []textRange, visit func(parser textparse.Parser, line textLine, typeLine []byte)) error {
+	text, lines, err := readText(file, ranges)
 	if err != nil {
 		return err
 	}
@@ -144,7 +141,7 @@ func parseText(file io.ReaderAt, ranges []textRange, omitsTypes bool, visit func
 	return nil
 }
 
-func readTextSeries(path string, ranges []textRange, omitsTypes bool, visit func(backup.Series) error) error {
+func readTextSeries(path string, ranges []textRange, visit func(backup.Series) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -152,7 +149,7 @@ func readTextSeries(path string, ranges []textRange, omitsTypes bool, visit func
 	defer file.Close()
 	var ordered []*backup.Series
 	seriesByText := map[string]*backup.Series{}
-	err = parseText(file, ranges, omitsTypes, func(parser textparse.Parser, _ textLine, _ []byte) {
+	err = parseText(file, ranges, func(parser textparse.Parser, _ textLine, _ []byte) {
 		name, timestamp, value := parser.Series()
 		series := seriesByText[string(name)]
 		if series == nil {

@@ -15,7 +15,7 @@ import (
 func readSamples(t *testing.T, text string, unitBytes int64) (samples []string, err error) {
 	path := filepath.Join(t.TempDir(), "input")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	units, err := listTextUnits(t.Context(), path, unitBytes, false)
+	units, err := listTextUnits(t.Context(), path, unitBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func TestUnitsOfALongFileFollowTheTime(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "input")
 	require.NoError(t, os.WriteFile(path, []byte(text.String()+"# EOF\n"), 0o600))
-	units, err := listTextUnits(t.Context(), path, textUnitBytes, false)
+	units, err := listTextUnits(t.Context(), path, textUnitBytes)
 	require.NoError(t, err)
 	require.Len(t, units, windowCount)
 	for window, next := range units {

@@ -32,7 +32,7 @@ type textIndex struct{ runs []textRun }
 func (x *textIndex) addRange(file io.ReaderAt, added textRange) error {
 	previous, previousWindow, isFirst := textLine{added.firstLine - 1, added.offset}, int64(0), true
 	var sharedTypeLine string
-	return parseText(file, []textRange{added}, false, func(parser textparse.Parser, line textLine, typeLine []byte) {
+	return parseText(file, []textRange{added}, func(parser textparse.Parser, line textLine, typeLine []byte) {
 		_, timestamp, _ := parser.Series()
 		window := *timestamp / textWindowWidth
 		if last := len(x.runs) - 1; isFirst || window < previousWindow || window > x.runs[last].window && x.runs[last].size >= minRunBytes {

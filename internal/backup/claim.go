@@ -193,9 +193,6 @@ func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, memory *bud
 		if err == nil {
 			err = s.awaitSenders(ctx, published, request.Senders)
 		}
-		if err == nil {
-			err = s.inheritTypedBounds(ctx, request.InitialDocuments)
-		}
 		if err == nil && published.Watermark == 0 {
 			err = s.saveInitialDocuments(ctx, request.InitialDocuments)
 		}

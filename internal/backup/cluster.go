@@ -49,9 +49,6 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	if s.config.Tenants.HasClientsWithIgnoredHeader() {
 		layout.Documents[topology.TenantHeaderIgnoredDocument] = []byte{1}
 	}
-	if s.keepsTypedBounds() {
-		layout.Documents[keptBoundsKey] = []byte{1}
-	}
 	layout.ImportSources = map[string]map[string]string{}
 	for _, owner := range layout.Tenants {
 		if sources := s.listSources(owner); len(sources) > 0 {

@@ -23,7 +23,7 @@ func getSwitchVersion(key string) topology.ClusterVersion {
 
 // listInitialDocuments returns those that a cluster without a watermark takes from a backup.
 func listInitialDocuments(backup *repository.Manifest, states ruleStates) map[string][]byte {
-	values := map[string][]byte{keptBoundsKey: backup.Documents[keptBoundsKey]}
+	values := map[string][]byte{}
 	for _, key := range switchDocumentKeys {
 		if value := backup.Documents[key]; len(value) > 0 {
 			values[key] = value

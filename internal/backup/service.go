@@ -147,8 +147,6 @@ type epochInfo struct {
 	ReplicaLabels []string        `json:"replicaLabels,omitempty"`
 	// TenantRules is Rules for the other tenants than tenant.Anonymous that have a rule set, by name.
 	TenantRules map[string]json.RawMessage `json:"tenantRules,omitempty"`
-	// KeepsTypedBounds is the result of Service.keepsTypedBounds.
-	KeepsTypedBounds bool `json:"keepsTypedBounds,omitempty"`
 }
 
 // listRules returns Rules and TenantRules, by the name of the tenant.
@@ -228,7 +226,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
-		cluster.RecoveryGeneration, true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules, s.keepsTypedBounds(),
+		cluster.RecoveryGeneration, true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules,
 	}, nil
 }
 

@@ -30,13 +30,9 @@ type Uploader struct {
 // NewUploader fails at once for a wrong address or token.
 func NewUploader(ctx context.Context, client api.Client, progress *Progress) (*Uploader, error) {
 	u := &Uploader{session: session{client: client, progress: progress}}
-	var err error
-	u.epoch, err = u.openEpoch(ctx, map[string]int64{"min_watermark": 0})
+	_, err := u.openEpoch(ctx, map[string]int64{"min_watermark": 0})
 	return u, err
 }
-
-// KeepsTypedBounds reports whether a "# TYPE" must leave the labels le and quantile as they are written.
-func (u *Uploader) KeepsTypedBounds() bool { return u.epoch.KeepsTypedBounds }
 
 // Begin precedes all other calls. sources holds the names of the labeled sources, by the labels that
 // their series get. readAll visits all series. It is called only if the cluster refuses some now.

@@ -12,4 +12,4 @@
 
 **Cost.** An upgraded cluster keeps the bug, since the change [would rename its buckets](upgrade-renames-text-buckets.md).
 
-**Imports.** A model's independent test found the same rewriting in `panedb import`, so a file and the writes of the same text gave two series. The import now omits the types in a cluster that begins at version 8. An earlier one can have imported that file already, and a repetition must not double it. Another independent test showed that the same holds for a new cluster that has restored its backup, so that rewrites them too (`TestImportAfterTheRestoreOfAnEarlierBackupRewritesBuckets`). Test: `TestImportAndTextWriteGiveATypedBucketOneSeries`.
+**Imports.** Open. A model's independent test found the same rewriting in `panedb import`, so a typed file and the text writes of the same lines give two series. Omitting the types in a cluster that begins at version 8 was built, and undone. Another independent test showed two new splits: from the buckets that a restored backup had imported, and from those of Prometheus 3, which rewrites them when it scrapes. The file does not say which sender continues its series, so either spelling splits one. A file without `# TYPE` keeps its labels. `TestImportAndTextWriteGiveATypedBucketTwoSeries` is an expected failure.

@@ -54,12 +54,3 @@ func TestReplacementOfAnUpgradedClusterContinuesTheSeriesOfItsClients(t *testing
 		require.Equal(t, map[string]float64{`{le="1.0"}`: 13}, harness.Query(t, target.URLs()[0], "count_over_time(latency_bucket[1h])", start+12*15_000), name)
 	}
 }
-
-func TestImportAfterTheRestoreOfAnEarlierBackupRewritesBuckets(t *testing.T) {
-	t.Parallel()
-	cluster := restoreArchiveIntoCluster(t, "518354f")
-	timestamp := getFixtureScrapeTime(fixtureLastScrape)
-	history := harness.WriteFile(t, "history.om", fmt.Sprintf("# TYPE imported histogram\nimported_bucket{le=\"1\"} 1 %d\n# EOF\n", timestamp/1000))
-	runAdminCommand(t, cluster, "import", history, "--state-file", filepath.Join(t.TempDir(), "state"))
-	require.Equal(t, map[string]float64{`{le="1.0"}`: 1}, harness.Query(t, cluster.URLs()[0], "sum by (le) (imported_bucket)", timestamp))
-}
