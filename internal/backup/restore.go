@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/prometheus/common/model"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/api"
@@ -21,6 +22,7 @@ import (
 	"panedb/internal/backup/repository"
 	"panedb/internal/panics"
 	"panedb/internal/rules/recording"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -50,7 +52,9 @@ func Restore(ctx context.Context, client api.Client, options RestoreOptions, pro
 		result, err = s.repeatRestore(ctx, epoch, func(epoch epochInfo) (Result, error) { return s.restoreBackup(ctx, epoch, backup, options.AbandonedID) })
 		return err
 	})
-	if err == nil && !hasBackup {
+	if err != nil {
+		releaseAlerts(ctx, s.downloadingRuns)
+	} else if !hasBackup {
 		return s.repeatRestore(ctx, epoch, func(epoch epochInfo) (Result, error) { return s.restoreLegacyBackup(ctx, epoch, options) })
 	}
 	return result, err
@@ -180,6 +184,7 @@ func hashRestoreID(texts ...string) int64 {
 }
 
 func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, backup *repository.Manifest, abandonedID string) (result Result, err error) {
+	s.downloadingRuns = nil
 	selected, anonymous, states := s.client.Tenant, tenant.Anonymous.String(), ruleStates{}
 	// newRun returns that of a tenant, as yet without files.
 	newRun := func(name string, rules json.RawMessage, restoreID int64) *sampleRun {
@@ -234,6 +239,9 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 			return result, err
 		}
 	}
+	if !claim.HasWritten && !claim.hasSentWrite && install.downloadedBytes.Load() == 0 {
+		s.downloadingRuns = runs
+	}
 	err = withWorkDirectory(s.options.TempDirectory, first.epoch.ClusterID, first.options.restoreID, func(directory string) error {
 		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states, installed: first.installed}
 		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
@@ -264,7 +272,7 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 				run.progressLimit = senders.getLimit(first.epoch.Lateness, 0)
 			}
 		}
-		if !install.isIntact {
+		if s.downloadingRuns = nil; !install.isIntact {
 			result.SampleCount = backup.CountSamples()
 		}
 		result.Warning, err = restoreSamples(ctx, claim, directory, runs)
@@ -292,6 +300,19 @@ func beginRuns(ctx context.Context, runs []*sampleRun, newestTime int64) error {
 		}
 	}
 	return nil
+}
+
+// releaseAlerts follows the failure of runs that have saved no sample. Their leases then select no series, and hold only the storing of points.
+// After an error here, the leases expire.
+func releaseAlerts(ctx context.Context, runs []*sampleRun) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout/10)
+	defer cancel()
+	for _, run := range runs {
+		if run.hasBegun {
+			lease := recording.Restore{ID: run.request.ID, NewestTime: run.request.NewestTime, Labels: ruleeval.RestoredLabels{model.MetricNameLabel: {}}}
+			_, _ = run.sendBegin(ctx, beginRequest{Restore: &lease})
+		}
+	}
 }
 
 // sendImportSources fails if an import into the cluster has given the series of another source the same labels.

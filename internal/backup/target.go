@@ -75,6 +75,8 @@ type targetSession struct {
 	nodeTimeout time.Duration
 	// prunedCount counts the backups that were pruned during visitBackup.
 	prunedCount int
+	// downloadingRuns holds those of a restore by samples until its download ends, unless the cluster has a sample of its backup.
+	downloadingRuns []*sampleRun
 }
 
 func openTarget(ctx context.Context, client api.Client, options TargetOptions, progress *Progress) (*targetSession, error) {

@@ -359,12 +359,11 @@ func TestLaterBackupKeepsTheRestoredPointsThatItsSourceHasDeleted(t *testing.T) 
 	require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[1h]", firstEnd))
 }
 
-// This is an expected failure. Only the converted backup shows its labels, so the lease holds every alert of the tenant for 10 minutes.
-func TestFailedDownloadIntoAnEmptyClusterLeavesItsLease(t *testing.T) {
+func TestFailedDownloadHoldsNoAlert(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
-	source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 3})
-	s.writeHistory(source, "anonymous", 2, 2)
+	s, rules := newSite(t), harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: High, expr: other > 0}]}]")
+	source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 3, "rules": []string{rules}})
+	s.writeText(source, "anonymous", "load 1\n")
 	s.requireCommand(source, "backup", s3Target)
 	s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
@@ -375,5 +374,8 @@ func TestFailedDownloadIntoAnEmptyClusterLeavesItsLease(t *testing.T) {
 		next.ServeHTTP(w, r)
 	})
 	s.requireFailure(target, "restore", s3Target)
-	require.Contains(t, s.readStatus(target), "Restore:")
+	s.waitForText(func() string {
+		s.writeText(target, "anonymous", "other 1\n")
+		return s.getData(target.URLs()[0], "anonymous", "/api/v1/alerts", nil)
+	}, `"firing"`)
 }
