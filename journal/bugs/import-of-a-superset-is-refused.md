@@ -26,4 +26,4 @@
 - **Fix:** A backup states the steps of each rule, from its start or from the last step that an import has written. The restored cluster keeps them in the document `restored-steps`, and passes them on in its own backups.
 - **Rejected:** Restoring the markers. A boundary would become the target's own, and the sizes conflict with the target's.
 - **Tests:** `TestImportOmitsTheStepsOfRestoredPoints`, `TestImportAfterARestoreDoublesNoRestoredPoint`.
-- **Cost:** A backup reads `panedb_rule_imported` once. Backups of earlier releases state no steps, so beside their points the import is still refused, with a count.
+- **Cost:** A backup reads `panedb_rule_imported` once. Backups of earlier releases state no steps, so beside their points the import is still refused, with a count (`TestImportDoesNotRecognizeThePointsOfAnEarlierBackup`, an expected failure).

@@ -119,3 +119,14 @@ func TestImportOmitsTheStepsOfRestoredPoints(t *testing.T) {
 		}
 	}
 }
+
+// This is an expected failure. A backup of release 518354f states no steps, so the partition then refuses the sample.
+func TestImportDoesNotRecognizeThePointsOfAnEarlierBackup(t *testing.T) {
+	source := startNode(rulestest.NewFixture(t, sumRule))
+	source.WriteSteps(0, 100)
+	target := source.restoreBackup(sumRule, startTime+100*pane)
+	require.NoError(t, target.Config.Cluster.PutDocument(t.Context(), restoredStepsKey, nil))
+	kept, _, err := target.OmitRecordedSamples(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "r"), Timestamp: startTime + 7000}}, ImportComparison{})
+	require.NoError(t, err)
+	require.Len(t, kept, 1, "the correct count is 0")
+}
