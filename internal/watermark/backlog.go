@@ -89,7 +89,7 @@ func (p *producer) recordReturn(timestamp, clock, servingTime int64) {
 	}
 	p.isAwaited = false
 	// A backoff can be shorter than the period, and then shows only in the timestamp.
-	isOverdue := p.lateWrites.usualDelay == 0 && clock-p.catchUp.usualLag-timestamp > overdueAfter+p.getTimestampSpread()
+	isOverdue := p.lateWrites.usualDelay == 0 && clock-p.catchUp.usualLag-timestamp > overdueAfter+p.getTimestampSpread() && !p.hasUsualAge(timestamp)
 	if silence := servingTime - p.newest.heardAt; isOverdue || p.isBackoff(silence) {
 		p.extendGapTimeouts(silence, p.getOldestUnlessPaused(p.newest.heardAt, servingTime), servingTime)
 		p.creditedAt = servingTime
@@ -159,6 +159,5 @@ func (p *producer) getTimestampSpread() int64 {
 // isPartOfNewestScrape reports whether write may come from an exporter that sets its own timestamps, or from a gateway whose
 // series overtake each other. Such writes arrive with every scrape, so they do not show that a backlog is in transit.
 func (p *producer) isPartOfNewestScrape(write Write, servingTime int64) bool {
-	isIrregular := p.getPeriod() > int64(p.interval)*3/2
-	return p.newest.timestamp-write.Timestamp <= maxExporterTimestampAge && (isIrregular || servingTime-p.newest.heardAt < batchDeadline)
+	return p.newest.timestamp-write.Timestamp <= maxExporterTimestampAge && (p.isIrregular() || servingTime-p.newest.heardAt < batchDeadline)
 }

@@ -93,6 +93,17 @@ func (p *producer) updateAges(request Request, elapsed, servingTime int64) {
 	a.barrierHighest = 0
 }
 
+// hasUsualAge reports whether a write shows no backlog, although it may by its lag or its delay. Those depend on
+// the newest timestamp, which varies for a mixed or irregular producer.
+func (p *producer) hasUsualAge(timestamp int64) bool {
+	return (p.lateWrites.isMixed && p.ages.delayedFrom != 0 || p.hasIrregularAges()) && p.lastHeard-timestamp <= p.ages.usual+overdueAfter
+}
+
+// hasIrregularAges reports whether the producer has irregular timestamps, and a usual age beyond that of an exporter's own.
+func (p *producer) hasIrregularAges() bool {
+	return p.isIrregular() && p.ages.delayedFrom != 0 && p.ages.usual > lagTolerance
+}
+
 // getOrderedBacklogHold returns the hold that suffices for a queue that sends in order at the clock's rate, which the
 // current run of faults has delayed by at most its length and a backoff.
 func (p *producer) getOrderedBacklogHold(request Request) int64 {

@@ -85,6 +85,22 @@ func TestShortFaultDoesNotHoldTheWatermarkForSeriesThatOvertakeEachOther(t *test
 	}
 }
 
+// Their usual delay is unknown or too low when the faults begin, but the usual age of their writes is known.
+func TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newLiveFleet(2)
+		f.random = rand.New(rand.NewPCG(seed, 9))
+		f.addDevices(queueSender{id: 100, rate: 100, backoff: second}, 5, minute, 0, 5*minute, true)
+		f.run(5*minute + int64(seed)*second)
+		for range 20 {
+			f.injectShortFault()
+			f.run(26 * second)
+		}
+		f.requireDelivery(t, 154*second)
+	}
+}
+
 // Each of the listed histories has kept the watermark old for good, since the variation of a lag looked like a gain.
 func TestHoldOfAnIrregularProducerEnds(t *testing.T) {
 	t.Parallel()
@@ -131,7 +147,7 @@ func TestWatermarkFollowsTheSlowCatchUpOfAnExporter(t *testing.T) {
 // Those that it skips limit the age of the watermark, which that state lowers.
 func TestSimulationsPassWithCheckpointsOfEarlierClusterVersions(t *testing.T) {
 	t.Parallel()
-	needsVersion8 := []string{t.Name(), "TestOneShortFaultDoesNotAgeTheWatermarkBesideASparseGateway"}
+	needsVersion8 := []string{t.Name(), "TestOneShortFaultDoesNotAgeTheWatermarkBesideASparseGateway", "TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways"}
 	needsVersion7 := append([]string{
 		"TestFaultsDoNotRenewTheGapAfterOneLateScrape", "TestLateScrapesInAForgottenRangeDoNotRenewAGap", "TestManyLateScrapesProlongARecovery",
 		"TestWatermarkRecoversFromALongOutageWithinTwoTimeouts", "TestWatermarkRecoversFromEachOfAnHourOfFaults",

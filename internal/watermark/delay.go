@@ -140,20 +140,18 @@ func (p *producer) updateMixedState(request Request, servingTime int64, isInterr
 
 // exceedsUsualDelay takes the timestamp of a write.
 func (p *producer) exceedsUsualDelay(timestamp int64) bool {
-	// The newest timestamp of a mixed producer varies, so a large delay can have an ordinary age.
-	hasUsualAge := p.lateWrites.isMixed && p.ages.delayedFrom != 0 && p.lastHeard-timestamp <= p.ages.usual
-	return !hasUsualAge && p.newest.timestamp-timestamp > p.lateWrites.usualDelay+p.lateWrites.usualDelay/delayMarginDivisor
+	return !p.hasUsualAge(timestamp) && p.newest.timestamp-timestamp > p.lateWrites.usualDelay+p.lateWrites.usualDelay/delayMarginDivisor
 }
 
 // getOldestInTransit returns the timestamp from which samples may still arrive, as far as the writes into gaps show.
 func (p *producer) getOldestInTransit(servingTime int64) int64 {
 	switch l := &p.lateWrites; {
-	case l.usualDelay == 0 || servingTime < l.excessEnd:
+	case (l.usualDelay == 0 && !p.hasIrregularAges()) || servingTime < l.excessEnd:
 		return math.MinInt64
 	case l.isMixed:
 		return Unbounded // Its hold covers the usual delay.
 	default:
-		return p.newest.timestamp - l.usualDelay
+		return p.newest.timestamp - max(l.usualDelay, maxExporterTimestampAge)
 	}
 }
 

@@ -286,6 +286,9 @@ func (p *producer) updateLongStep() {
 // getPeriod returns the longest time that usually passes without a newer scrape.
 func (p *producer) getPeriod() int64 { return int64(max(p.interval, p.longStep)) }
 
+// isIrregular reports whether the steps between the producer's timestamps differ so much that it always has gaps.
+func (p *producer) isIrregular() bool { return p.getPeriod() > int64(p.interval)*3/2 }
+
 // getDueTime returns the latest expected timestamp of the next scrape.
 func (p *producer) getDueTime() int64 { return p.newest.timestamp + p.getPeriod() }
 
