@@ -46,7 +46,9 @@ func (t *Tracker) expireProducers(request Request) {
 	for index := len(t.producers) - 1; index >= 0; index-- {
 		p := &t.producers[index]
 		isSending := !p.isSignedOff() && p.mayReturn(t.servingTime)
-		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0 || p.catchUp.hasFailed(request))) {
+		// The samples of a delayed producer can leave the window before the next ones show its interval.
+		isLearning := !p.isPeriodic() && !p.isSignedOff() && request.LiveWatermark != 0 && t.servingTime-p.newest.heardAt <= maxInterval+overdueAfter
+		if p.newest.timestamp >= request.Watermark-laggingWindow || isLearning || (isSending && (p.isTracked(request) || p.recoveryEnd != 0 || p.catchUp.hasFailed(request))) {
 			continue
 		}
 		if p.isExpected() && p.isPeriodic() {

@@ -165,3 +165,15 @@ func TestSimulationsPassWithCheckpointsOfEarlierClusterVersions(t *testing.T) {
 		})
 	}
 }
+
+// Each scrape leaves the lateness window before the next one arrives.
+func TestIntervalOfAProducerNearTheEndOfTheWindowIsLearned(t *testing.T) {
+	t.Parallel()
+	for interval, delay := range map[int64]int64{2 * minute: 555 * second, 5 * minute: 7 * minute} {
+		f := newLiveFleet(2)
+		f.addQueueSender(queueSender{id: 100, interval: interval, delay: delay, rate: 100, backoff: 89 * second})
+		f.run(20 * minute)
+		f.stopCluster(6 * minute)
+		f.requireDelivery(t, maxRecoveryTime)
+	}
+}
