@@ -250,6 +250,23 @@ func TestSlowerSenderOfHistoryMayPause(t *testing.T) {
 	}
 }
 
+// The other sender is current meanwhile. A sender that stays at the clock's rate must not hold the watermark for good.
+func TestSenderOfHistoryMayRunAtTheRateOfTheClock(t *testing.T) {
+	t.Parallel()
+	for slowTime, refusedCount := range map[int64]int{minute: 0, 10 * minute: 0, 15 * minute: 1} {
+		f := newFleet()
+		senders := f.addSenders(2, sender{interval: 15 * second, next: startClock - 10*hour, speed: 6000})
+		senders[1].speed = 1000
+		f.run(10 * second)
+		senders[1].speed = 1
+		f.run(slowTime)
+		senders[1].speed = 1000
+		f.run(2 * minute)
+		require.Len(t, f.refusedIDs, refusedCount, "slow for %d s", slowTime/second)
+		require.LessOrEqual(t, f.getAge(), 30*second)
+	}
+}
+
 func TestBlockedSenderIsAPublishedOutageOnlyIfMostProducersLag(t *testing.T) {
 	for _, laggingCount := range []int{1, 9} {
 		machine := NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{Watermark: startClock, LiveWatermark: startClock}, 0)

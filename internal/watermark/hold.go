@@ -71,11 +71,17 @@ func (p *producer) getSharedHold(request Request, now int64) int64 {
 
 func (p *producer) isSending(request Request, now, servingTime int64) bool {
 	if request.LiveWatermark == 0 {
-		// A steady producer has a slow clock, which must not keep a new cluster in the past.
-		return !p.isSteady(now) && (now-p.lastArrival < p.getHistoryTimeout() || (p.isPeriodic() && servingTime-p.newest.heardAt < maxHoldTimeout))
+		return !p.hasSlowClock(request, now) && (now-p.lastArrival < p.getHistoryTimeout() || (p.isPeriodic() && servingTime-p.newest.heardAt < maxHoldTimeout))
 	}
 	// Log replay renews the arrival times, but not lastHeard.
 	return max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
+}
+
+// hasSlowClock reports whether a producer of a new cluster sends live data, so that it must not keep that in the past. One that
+// has loaded history may only be slow for a while, so it has as long to gain as any sender that catches up.
+func (p *producer) hasSlowClock(request Request, now int64) bool {
+	hasLoadedHistory := p.anchor-p.firstSeen > request.Lateness
+	return p.isSteady(now) && (!hasLoadedHistory || p.scrapeArrival-p.anchorArrival >= catchUpTimeout)
 }
 
 // getHistoryTimeout returns the pause that any sender of history may make.

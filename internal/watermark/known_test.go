@@ -39,3 +39,48 @@ func TestLateScrapesOfProducersThatHaveLeftAgeTheWatermark(t *testing.T) {
 	_, maxOrdinaryAge := measureAgeWithLeavingProducers(18)
 	require.Greater(t, maxOrdinaryAge, minute, "unexpected pass")
 }
+
+// The tracker has expired the producer. It returns with a scrape at the end of the lateness window and then with current ones,
+// and faults make it retry the rest only after 5 minutes. The correct result is no refusal.
+func TestBacklogOfAnExpiredProducerIsRefusedAfterALateRetry(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(4)
+	s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1000})[0]
+	f.run(2 * minute)
+	s.next += 15 * minute
+	f.run(15*minute - 5*second)
+	oldest := f.clock - 590*second
+	f.save(Write{Producer: s.id, Series: s.id, Timestamp: oldest, Samples: scrapeSize})
+	for range 9 {
+		f.run(31 * second)
+		f.stopCluster(3 * second)
+	}
+	require.Empty(t, f.refusedIDs)
+	f.save(Write{Producer: s.id, Series: s.id, Timestamp: oldest + s.interval, Samples: scrapeSize})
+	require.True(t, f.refusedIDs[s.id], "unexpected pass")
+}
+
+// Twenty producers are current. The correct result is no refusal.
+func TestPauseOfASenderOfHistoryBesideACurrentMajorityRefusesIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	loader := f.addSenders(1, sender{interval: 15 * second, next: startClock - 10*hour, speed: 100})[0]
+	f.addSenders(20, sender{interval: 15 * second, next: startClock, speed: 50})
+	f.run(minute)
+	require.Empty(t, f.refusedIDs)
+	loader.resumeAt = f.clock + 40*second
+	f.run(minute)
+	require.True(t, f.refusedIDs[loader.id], "unexpected pass")
+}
+
+// Each minute loads 5 hours of another producer, beside 20 current ones. The correct result is no refusal.
+func TestLongLoadOfHistoryByProducerIsRefusedBesideACurrentMajority(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	f.addSenders(20, sender{interval: 15 * second, next: startClock, speed: 50})
+	for range 15 {
+		f.addSenders(1, sender{interval: 15 * second, next: startClock - 5*hour, end: startClock, speed: 300})
+		f.run(minute)
+	}
+	require.NotEmpty(t, f.refusedIDs, "unexpected pass")
+}
