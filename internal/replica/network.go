@@ -235,6 +235,9 @@ func (h *Host) receiveFrame(payload []byte) {
 		return
 	}
 	h.update(func() {
+		if h.network.isFromCopy(&frame) {
+			return
+		}
 		h.network.updatePeer(&frame)
 		for i := range frame.messages {
 			if message := &frame.messages[i]; h.admitMessage(message) {
@@ -242,6 +245,13 @@ func (h *Host) receiveFrame(payload []byte) {
 			}
 		}
 	})
+}
+
+// isFromCopy reports whether the sender's node is still running at another address. Two processes with one
+// node ID would vote twice, and each would be told to commit entries that only the other has.
+func (n *network) isFromCopy(frame *messageFrame) bool {
+	p := n.getPeer(frame.sender)
+	return p.address != string(frame.address) && p.address != "" && p.silentTicks <= silenceTicks
 }
 
 func (n *network) updatePeer(frame *messageFrame) {
