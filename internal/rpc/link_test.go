@@ -109,3 +109,19 @@ func TestLinkWithALongRoundTripIsImpairedButNotFaulty(t *testing.T) {
 		require.Empty(t, caller.ListFaultyPeers())
 	}
 }
+
+// An expected failure. Every third request waits as for a retransmission beyond a proxy. The correct result is a lossy link.
+func TestLossBehindAProxyIsNotDetected(t *testing.T) {
+	t.Parallel()
+	var isDelayed atomic.Bool
+	caller, callee := listenOnLoopback(t), listenOnLoopback(t)
+	caller.wrapSocket = func(socket net.Conn) net.Conn { return delayedSocket{socket, &isDelayed} }
+	caller.ConfigureLane("timed", Lane{IsTimed: true})
+	callee.Handle("timed.call", replyEmpty)
+	for index := range 30 {
+		isDelayed.Store(index%3 == 2)
+		_, err := caller.Call(t.Context(), callee.Address(), "timed.call", nil)
+		require.NoError(t, err)
+	}
+	require.False(t, caller.copyLink(callee.Address()).loss.isLossy, "unexpected pass")
+}

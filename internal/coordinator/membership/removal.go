@@ -94,7 +94,7 @@ func AssessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies m
 		switch {
 		case id == replica.MetadataGroup:
 			recovery.Risks = append(recovery.Risks, "the metadata group may lose its last changes to the membership, the placement plan, the rules and the runtime configuration, "+
-				"so a revoked token can return: reload the current --runtime-config afterwards; epoch numbers jump ahead")
+				"so a revoked token can return: reload the current --runtime-config afterwards; epoch numbers jump ahead, and the watermark continues from the newest that a survivor has seen")
 		case hasMajority:
 			restarted = append(restarted, index-1)
 		default:
