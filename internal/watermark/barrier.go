@@ -31,7 +31,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 		}
 	}
 	p.updateDelay(request, elapsed, t.servingTime, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
-	p.updateAges(request, elapsed, t.servingTime)
+	p.updateAges(request, elapsed, t.servingTime, t.longOutageAt)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

@@ -27,6 +27,7 @@ type writeAges struct {
 	// The rest is not in checkpoints. A restart is a fault, which resets it.
 
 	gainDeadline int64 // serving time
+	longOutageAt int64 // that of the Tracker
 	// reference is the highest age in the window of the last gain, or since the last setback.
 	reference int64
 	// The highest ages since the last barrier, and in the window that ends at the serving time windowEnd.
@@ -69,8 +70,9 @@ func (p *producer) recordAge(timestamp, pause, clock, servingTime int64) {
 }
 
 // updateAges is called at each barrier, elapsed after the previous one.
-func (p *producer) updateAges(request Request, elapsed, servingTime int64) {
+func (p *producer) updateAges(request Request, elapsed, servingTime, longOutageAt int64) {
 	a, maxAge := &p.ages, request.getMaxUnprotectedLag()
+	a.longOutageAt = longOutageAt
 	if p.hasMissedDeadline(servingTime) {
 		a.usual = max(a.usual-elapsed/delayDecayDivisor, 0)
 	}
@@ -109,4 +111,14 @@ func (p *producer) hasIrregularAges() bool {
 func (p *producer) getOrderedBacklogHold(request Request) int64 {
 	a := &p.ages
 	return request.Clock + request.getMaxUnprotectedLag() - max(a.usual+a.delayedThrough-a.delayedFrom, a.windowHighest)
+}
+
+// getUsualAgeHold is getHold for the oldest samples that a long outage has delayed. The usual delay of a producer with
+// few writes can stay unknown, and then its gaps do not show those samples.
+func (p *producer) getUsualAgeHold(request Request) int64 {
+	a := &p.ages
+	if p.lateWrites.usualDelay != 0 || !p.hasIrregularAges() || !p.hasBacklog() || a.longOutageAt <= max(a.delayedFrom, p.settled.timestamp) {
+		return Unbounded
+	}
+	return request.getRefusalLimit(max(a.delayedFrom, p.settled.timestamp) - a.usual - a.usual/delayMarginDivisor)
 }

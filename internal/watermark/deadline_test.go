@@ -144,10 +144,13 @@ func TestWatermarkFollowsTheSlowCatchUpOfAnExporter(t *testing.T) {
 }
 
 // During an upgrade, nodes restart from checkpoints that lack the state of later cluster versions. This test repeats the others so.
-// Those that it skips limit the age of the watermark, which that state lowers.
+// It skips those that need that state. All but the last of needsVersion8 only limit the age of the watermark.
 func TestSimulationsPassWithCheckpointsOfEarlierClusterVersions(t *testing.T) {
 	t.Parallel()
-	needsVersion8 := []string{t.Name(), "TestOneShortFaultDoesNotAgeTheWatermarkBesideASparseGateway", "TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways"}
+	needsVersion8 := []string{
+		t.Name(), "TestOneShortFaultDoesNotAgeTheWatermarkBesideASparseGateway", "TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways",
+		"TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage",
+	}
 	needsVersion7 := append([]string{
 		"TestFaultsDoNotRenewTheGapAfterOneLateScrape", "TestLateScrapesInAForgottenRangeDoNotRenewAGap", "TestManyLateScrapesProlongARecovery",
 		"TestWatermarkRecoversFromALongOutageWithinTwoTimeouts", "TestWatermarkRecoversFromEachOfAnHourOfFaults",
@@ -175,5 +178,13 @@ func TestIntervalOfAProducerNearTheEndOfTheWindowIsLearned(t *testing.T) {
 		f.run(20 * minute)
 		f.stopCluster(6 * minute)
 		f.requireDelivery(t, maxRecoveryTime)
+	}
+}
+
+// Each of these gateways has too few writes to show its usual delay.
+func TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{165, 365, 612, 870} {
+		require.False(t, runSurveyHistory(t, "sparse", "random", seed).isRefused, "seed %d", seed)
 	}
 }

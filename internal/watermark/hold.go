@@ -7,7 +7,7 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	if hold == Unbounded {
 		return hold
 	}
-	return min(hold, p.getMixedDelayHold(request, servingTime))
+	return min(hold, p.getMixedDelayHold(request, servingTime), p.getUsualAgeHold(request))
 }
 
 // getScrapeHold is getHold for a producer whose series have one delay.
