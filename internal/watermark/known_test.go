@@ -84,3 +84,30 @@ func TestLongLoadOfHistoryByProducerIsRefusedBesideACurrentMajority(t *testing.T
 	}
 	require.NotEmpty(t, f.refusedIDs, "unexpected pass")
 }
+
+// Three series overtake each other, and their queue sends series by series at 1.05 times the scrape rate. The correct result is no refusal.
+func TestUnorderedBacklogOfASmallGatewayIsRefused(t *testing.T) {
+	t.Parallel()
+	require.True(t, runSurveyHistory(t, "short-delays", "random", 68).isRefused, "unexpected pass")
+}
+
+// The series have an interval of 5 minutes, and constant delays. The correct result is at most 30 s.
+func TestGapsOfASparseGatewayAgeTheWatermarkAfterOneShortFault(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, runSurveyHistory(t, "sparse", "fast-one", 28).maxAge, 2*minute, "unexpected pass")
+}
+
+// Each restart loses the cadences. The correct result is at most 30 s.
+func TestRestartsAtClusterVersion6AgeTheWatermarkBesideAnExporter(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(4)
+	f.checkpointVersion = 6
+	f.addExporter(queueSender{id: 100, rate: 1000, backoff: second}, 30*second)
+	f.run(5 * minute)
+	for range 30 {
+		f.injectShortFault()
+		f.run(28 * second)
+	}
+	require.Empty(t, f.refusedIDs)
+	require.Greater(t, f.maxAge, 2*minute, "unexpected pass")
+}

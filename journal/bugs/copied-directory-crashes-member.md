@@ -11,3 +11,19 @@
 **Test.** `TestCopyOfARunningMemberIsRefused`.
 
 **Cost.** Up to 2 s, twice, at a start with a new address.
+
+## An original that was paused
+
+**Found by** a model's reading, and then shown on real nodes: one of three is stopped by a signal, a copy of its directory starts at another address, and the original resumes.
+
+**Symptom.** The original ended with `tocommit is out of range`. By reading, the copy could too, and both could vote in one term.
+
+**Cause.** Peers sent a node's Raft messages to whichever address had last written under its ID.
+
+**Fix.** They drop the frames from another address while the node has written from its present one in the last 6 ticks. The original then gets no message, and exits when its registration is refused: 3 runs of 3.
+
+**Failed.** Dropping them only if the present address is the registered one. The original announces its own address as it resumes, so it still panicked in 3 of 5 runs.
+
+**Left.** Two copies that each reach only some of the peers, and a copy that stalls just as the other one writes.
+
+**Test.** `TestCopyOfANodeIsIgnoredWhileThatRuns`. **Cost.** A node that moves within 6 ticks of its last frame is heard that much later.

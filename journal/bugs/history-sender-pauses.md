@@ -19,3 +19,12 @@
 - **Fix:** a write over 5 minutes behind shows one too, once three further log entries have continued it in order. The lower of the two holds applies.
 - **Test:** `TestSenderOfHistoryThatTrailsAnotherMayPause`.
 - **Left:** senders under 5 minutes apart. When one of them pauses, its series equal some that have ended without stale markers, and a wait for those would stop every history with churn.
+
+## A sender that slows to the clock's rate
+
+- **Found by:** a model's reading of the documented limits, and then shown in the simulator. One of two senders of history runs at the clock's rate for a minute, and loses the rest.
+- **Cause:** after 30 s it was taken for a live producer with a slow clock.
+- **Fix:** such a producer has never outrun the clock. One that has, by a lateness window, has the 700 s of any catch-up.
+- **Test:** `TestSenderOfHistoryMayRunAtTheRateOfTheClock`.
+- **Cost:** a sender that loads history and then stays over a lateness window behind keeps a new cluster in the past for 700 s instead of 30.
+- **Left, with no attempt:** a pause of over 20 s beside a current majority equals a producer that has ended, for which `TestProducerThatEndedWithinHistoryDelaysACurrentFleetOnlyBriefly` demands a current watermark (`TestPauseOfASenderOfHistoryBesideACurrentMajorityRefusesIt`). A load that goes producer by producer gains nothing on the clock, so a wait for it would have no bound (`TestLongLoadOfHistoryByProducerIsRefusedBesideACurrentMajority`).

@@ -11,6 +11,7 @@
 | Series that overtake each other by under 20 s have no usual delay, and their timestamps always have gaps. Each such write renewed all of them, so a gap was 10 minutes old when the fault came | `isPartOfNewestScrape` covers such writes of an irregular producer |
 | A lag that was high by chance counted as a queue, and its hold subtracted the usual delay again | A raised lag alone now holds only as far as the faults explain it: the usual age of the writes, plus the length of the faults, plus a backoff |
 | A delay that was large only because the newest timestamp was, counted as a write beyond the usual delay | It must exceed the usual age too |
+| On real nodes, with the fixes above, 20 short faults left the watermark 477 s old in one run of three. A gateway that had begun 5 minutes earlier had no usual delay yet, or too low a one, so its ordinary writes and pauses renewed all its gaps | For an irregular producer, a write of its usual age shows neither a backlog nor a backoff, and renews only recent gaps |
 | In an ordered catch-up of an exporter with its own timestamps, writes renewed gaps that were hours older. The watermark stood for 5 hours while the sender gained. The new assertion found this | A write that no fault has delayed renews only the gaps of the 5 minutes before it |
 
 ## The deadline
@@ -37,12 +38,14 @@ So no hold lasts for ever without a gain. `checkHoldEnds` asserts that in every 
 
 | Histories of 40,000 | 518354f8 | After |
 |---|---|---|
-| With a refused sample | 197 | 197, the same ones |
-| Watermark over 30 s old, from 255 s after the last backlog | 1,813 | 1,076 |
+| With a refused sample | 197 | 140 |
+| Watermark over 30 s old, from 255 s after the last backlog | 1,813 | 1,009 |
 | The same from 30 minutes after it | 355 | 0 |
-| Of the 10,000 with one short fault: over 2 minutes old | 471 | 206 |
+| Of the 10,000 with one short fault: over 2 minutes old | 471 | 198 |
 
-Those 206 are producers within 100 s of the end of the lateness window (124), and gateways with a few series and intervals of 2 to 5 minutes (73). Their gaps equal those of a backlog until they time out.
+The deadline alone changes no refusal; [other fixes](sparse-producers-lose-their-backlog.md) lower them. One history is newly refused, `sparse/random/418`, which a gap that was wrongly kept open had protected.
+
+Those 198 are mostly producers within 100 s of the end of the lateness window (127), and gateways with a few series and intervals of 2 to 5 minutes (62). Their gaps equal those of a backlog until they time out.
 
 - **Cost:** a producer takes about 100 more bytes, and about 30 in a checkpoint from cluster version 8 on. After a restart from an earlier checkpoint the usual age is unknown, so only the deadline applies.
 - **Tests:** `internal/watermark/deadline_test.go`, `TestCheckpointKeepsWriteAgesFromVersion8`.

@@ -73,3 +73,5 @@ In each traced case the writes equal those of a sender that is owed a wait. Nobo
 - **Seeds 156 and 545, 9 minutes:** One late scrape adds an expired producer again, without its silence. A fault follows within 100 s, and recurring faults await it as any new sender.
 - **Seeds 63, 148 and most others, up to 170 s:** The producer is current again, and the gap of its absence is part of a fault's backlog until it times out.
 - **Seed 595, 263 s:** Late scrapes arrive at the end of that gap, as those of a backlog do that comes newest first.
+
+The history that lost protection with the fix of seed 71 is `TestBacklogOfAnExpiredProducerIsRefusedAfterALateRetry`. Its writes equal those of seed 71 until the retry, and `TestFaultsDoNotRenewTheGapAfterOneLateScrape` demands a current watermark for them. The [deadline of holds](irregular-producer-holds-the-watermark-for-good.md) does not change seed 18, since its faults recur.
