@@ -12,6 +12,5 @@
   - The rules that returned to a node after a pause or a cut paged at once, since only a start counted as the node's own absence. Now 45 s without an epoch do too; see "nor do they when the rule returns to a node that was paused".
   - `max(load) > 50`, and a comparison with a current threshold, paged, because the wait needed all inputs to be silent. Any series that a fault can have silenced now holds the firing of an alert that was pending before, unless that is [certain](one-lagging-host-pages-a-low-count.md) without it. An alert that the silence itself causes still pages after 90 s. See "the last samples of a sender of a lost node complete no for of an aggregate or a join, unless it holds without them".
 - **That hold was too wide again:** By a model's independent review, one host that died with a node held every pending average of the fleet. A condition without bounds now tolerates 2% of such series.
-- **It was still too wide for the loss of a zone:** With over 2% of its hosts dead, a pending average waited for the lateness window, where release 4df59eb paged after 90 s. The hold exists so that repeated last samples complete no `for`. So a rule without bounds is now evaluated without the instances of those series, and a start that holds there too goes after the usual 90 s. See "hosts that die with a node hold a pending average or ratio for 90 s, if it holds without them" and the scenario after it.
-- **Cost of that:** A model's independent test cut a third of the hosts off with their only node, for 200 s. A pending average that held for the others paged after 100 s, and the backlog disproved it; release 518354f sent nothing. That is the first row of [the limits of waiting](limits-of-waiting.md): until the backlog arrives, this history equals the loss of a zone with its hosts, whose page A2 demands after 90 s. The page stays. See "if they were only cut off, their backlog ends the average that it disproves".
-- **What remains:** A low total is only lower without them, so that query shows nothing, and a pending one waits; `known.txt` has the expected failure. So does an average that needs their last samples, or whose hosts all share an `instance`.
+- **What remains:** More of them still hold it for the lateness window, as in the loss of a zone, where release 4df59eb paged after 90 s. `known.txt` has the expected failure.
+- **An attempt that was undone:** A rule without bounds was evaluated without the instances of those series, and a start that held there too went after the usual 90 s. A model's independent test then cut a third of the hosts off with their only node, for 200 s. A pending average and a ratio that held for the others paged after 100 s, and the backlog disproved them (A1). Until that backlog arrives, this history equals the loss of a zone with its hosts, so one of the two must be wrong, and the late page was chosen over the false one. See "nor does an average page that holds for the other hosts, and that their backlog disproves".

@@ -50,7 +50,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
 		wait.NeedsBounds = wait.NeedsBounds || wait.Kind == timeline.WaitIfFiring && !wait.IsSilent && !i.IsLowTotal
-		wait.AllowsOmission = wait.Kind == timeline.WaitIfFiring && !i.IsLowTotal && (!wait.IsSilent || !wait.NeedsBounds)
+		wait.AllowsOmission = wait.Kind == timeline.WaitIfFiring && !i.IsLowTotal && !wait.IsSilent
 		if wait.From += i.Delay; wait.ActiveBefore != 0 {
 			wait.ActiveBefore += i.Delay
 		}
