@@ -24,7 +24,7 @@
 - **Showed as:** the backup and the restore exited with 0, and only the node's log named the rule. A cluster before version 7 logged nothing.
 - **Fix:** the backup warns, and its manifest names the rule, as it does one whose points it omits. A restore into an empty cluster computes the right points. Any other restore names the rule, and exits with 1.
 - **Not fixed:** the values themselves. That needs the selection in maintained summaries, which is rejected above.
-- **Test:** `TestBackupNamesThePointsThatKeepTheDeletedShare`.
+- **Test:** `TestBackupNamesThePointsThatKeepTheDeletedShare`, whose last assertion is an expected failure.
 
 ## A tenant's points lost the share too early
 

@@ -10,3 +10,4 @@
 - **A replaced restore:** The same test found that the successor of a pruned backup ended the old lease, and took its own only after its download, since senders had written. 31 points were stored meanwhile. The cluster now gives the successor a lease before it ends the old one (`TestRulesWaitDuringTheDownloadOfARestoreThatReplacesAnother`).
 - **Wrong at first:** With that lease, the successor got `import-premature` for its recorded points, whose remedy was to let the cluster store those steps without their inputs. A later backup of the adopted source has its points at the steps of the adopted rules, so it is now exempt.
 - **A failed download:** Another independent test showed that it left that lease, so an unrelated alert did not page for 10 minutes. The command now changes its lease to one that selects no series. That still holds the storing of points, for the rerun (`TestFailedDownloadHoldsNoAlert`). A command that is killed holds the alerts until its lease expires, as by files.
+- **From reading only:** That exemption also applies if the cluster's own rule has another interval or expression than the source's. Both would then have points after the first backup.

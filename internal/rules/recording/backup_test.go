@@ -129,7 +129,7 @@ func TestBackupHasThePointsThatTheSourceStoresAfterAPendingDeletion(t *testing.T
 	require.Equal(t, expected, actual)
 }
 
-// The preview gathers the raw inputs, which a query of the rule does not.
+// The preview gathers the raw inputs, which a query of the rule does not. The last assertion is an expected failure.
 func TestBackupNamesThePointsThatKeepTheDeletedShare(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum(load)}, {record: unrelated, expr: vector(1)}]}]`))
 	node.Write("load", "b", startTime, 10)
@@ -150,5 +150,5 @@ func TestBackupNamesThePointsThatKeepTheDeletedShare(t *testing.T) {
 	require.ErrorIs(t, err, ErrPointsOmitted)
 	require.ErrorContains(t, err, "r: its points keep the share of a pending deletion")
 	require.NotContains(t, err.Error(), "unrelated")
-	require.Equal(t, map[string]float64{"r": 11, "unrelated": 1}, lastValues)
+	require.Equal(t, map[string]float64{"r": 11, "unrelated": 1}, lastValues, "the correct value of r is 1")
 }

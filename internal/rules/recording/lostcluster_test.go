@@ -101,3 +101,13 @@ func TestRestoreNamesNoPointsThatWereStoredBeforeTheirInputsWereDeleted(t *testi
 	require.NoError(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
 	require.Empty(t, node.beginLostRestore())
 }
+
+// This is an expected failure. The cluster has no backup in its target, or its wait has ended.
+func TestPointThatIsStoredBeforeARestoreLacksItsBackup(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, windowRules))
+	node.WriteSteps(0, 80)
+	node.beginLostRestore()
+	require.NoError(t, node.FinishRestore(t.Context(), 1))
+	node.WriteSteps(81, 90)
+	require.Equal(t, []float64{1}, node.QueryAt("long", startTime), "the correct value is 101")
+}
