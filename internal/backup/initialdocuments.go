@@ -11,11 +11,14 @@ import (
 
 // switchDocumentKeys name the times from which an upgraded cluster gives OTLP points their new labels and identities.
 // Its restored copy needs the same times, or a resent point would count twice.
-var switchDocumentKeys = []string{topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.MergeSwitchDocument}
+var switchDocumentKeys = []string{topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.MergeSwitchDocument, topology.PodSwitchDocument}
 
 // getSwitchVersion returns the founding version from which a cluster takes one of switchDocumentKeys from a backup.
 func getSwitchVersion(key string) topology.ClusterVersion {
-	if key == topology.MergeSwitchDocument {
+	switch key {
+	case topology.PodSwitchDocument:
+		return topology.ClusterVersion8
+	case topology.MergeSwitchDocument:
 		return topology.ClusterVersion7
 	}
 	return topology.ClusterVersion6

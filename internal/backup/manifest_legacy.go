@@ -51,7 +51,7 @@ func (m legacyManifest) describeBackup() Result {
 // listInitialDocuments places the switches that the source had yet to make after its newest sample. Release 7a90b46 saved no rules.
 func (m legacyManifest) listInitialDocuments() map[string][]byte {
 	switchTime := strconv.AppendInt(nil, m.describeBackup().NewestTime+1, 10)
-	values := map[string][]byte{topology.IdentitySwitchDocument: switchTime, topology.MergeSwitchDocument: switchTime}
+	values := map[string][]byte{topology.IdentitySwitchDocument: switchTime, topology.MergeSwitchDocument: switchTime, topology.PodSwitchDocument: switchTime}
 	if len(m.Rules) == 0 {
 		values[topology.LabelSwitchDocument] = switchTime
 	}

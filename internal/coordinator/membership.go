@@ -13,6 +13,7 @@ import (
 var seriesDocumentKeys = []string{
 	replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument,
 	topology.TenantsEnabledDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument, topology.UnlistedTokensDocument, topology.MergeSwitchDocument,
+	topology.PodSwitchDocument,
 }
 
 // newMember requires s.identity.

@@ -70,8 +70,8 @@ func (r *request) addPodHashes(ctx context.Context) (switchTime int64, err error
 		switchTime, err = r.findSwitchTime(ctx, target, newestTime)
 	}
 	for index, hash := range r.batch.PodHashes {
-		if row := &r.batch.Rows[index]; row.Timestamp >= switchTime {
-			row.DiscardedLabels += hash
+		if row := &r.batch.Rows[index]; hash != 0 && row.Timestamp >= switchTime {
+			row.DiscardedLabels += max(hash>>partition.PodHashShift, 1) << partition.PodHashShift
 		}
 	}
 	return switchTime, err

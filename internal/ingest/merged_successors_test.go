@@ -216,6 +216,15 @@ func TestPodSwitchRefusesNoPointOfOneStream(t *testing.T) {
 	require.Contains(t, node.relayPoint("other", -60_000, 545_000, 1), "otlp-collision")
 }
 
+// The gauge has no start time. The old pod's last point shows that the two are concurrent.
+func TestReplacedCollectorWithAnotherScheduleContinuesItsStreams(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	for round, pod := range "xxxyyy" {
+		require.Empty(t, node.relayPoint(string(pod), -testNow, int64(round)*10_000-int64(round/3)*4000, 1), round)
+	}
+	require.Contains(t, node.relayPoint("x", -testNow, 50_000, 1), "otlp-collision")
+}
+
 func TestPodWithAnotherStartDoesNotTakeOverOnSchedule(t *testing.T) {
 	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
 	for round := range int64(5) {

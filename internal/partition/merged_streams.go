@@ -24,6 +24,9 @@ func NewMergeTag(hash uint32, age int64) MergeTag {
 	return MergeTag(min(uint64(age), math.MaxUint32))<<32 | MergeTag(max(hash, 1))
 }
 
+// PodHashShift is the number of low bits of the hash of a MergeTag that do not depend on a pod name that may be that of a replica.
+const PodHashShift = 12
+
 // NewDeltaMergeTag takes the fields of a delta.Record. Before topology.ClusterVersion8, check is 0, and so is the origin without a sender.
 func NewDeltaMergeTag(origin uint32, check delta.Check) MergeTag {
 	return MergeTag(check)<<32 | MergeTag(origin)

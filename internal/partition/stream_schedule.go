@@ -86,7 +86,11 @@ func (c *streamCheck) continuesStream(index int, owner *ownership, isReturning b
 	isOverdue := !found.isAssumed && found.isDistant(timestamp)
 	// Two streams that are half an interval apart have one schedule together, and must not alternate.
 	isDue := isKnown && owner.fingerprint&hasCollision == 0 && (!isReturning || owner.minTime < owner.maxTime) && found.includes(timestamp)
-	return (isDue || isOverdue) && c.findNewestTime(streamKey{id, c.write.getSender(index), uint32(owner.fingerprint)}) < timestamp
+	// The replacement of a scraping replica has another schedule, and its samples have no start that could show it.
+	_, hasStart := owner.getStart()
+	isReplacement := c.write.getSender(index) != 0 && (c.write.mergeTags[index].getHash()-uint32(owner.fingerprint))%(1<<PodHashShift) == 0 &&
+		!hasStart && !isReturning && !found.isAssumed && owner.fingerprint&hasCollision == 0
+	return (isDue || isOverdue || isReplacement) && c.findNewestTime(streamKey{id, c.write.getSender(index), uint32(owner.fingerprint)}) < timestamp
 }
 
 func (c *streamCheck) findNewestTime(key streamKey) int64 {

@@ -95,5 +95,5 @@ const IdentitySwitchDocument = "otlp-identity-switch"
 const MergeSwitchDocument = "otlp-merge-switch"
 
 // PodSwitchDocument, from ClusterVersion8 on, holds the time from which a pod name that rules remove beside a
-// replica label keeps the OTLP streams of an upgraded cluster apart, in decimal Unix milliseconds. No stored sample depends on it.
+// replica label keeps the OTLP streams of an upgraded cluster apart, in decimal Unix milliseconds.
 const PodSwitchDocument = "otlp-pod-switch"
