@@ -107,7 +107,9 @@ func TestSenderRetriesAndDropsNothing(t *testing.T) {
 	var requestCount, acceptedCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var alerts []json.RawMessage
-		if requestCount.Add(1) == 3 || r.URL.Path != "/prefix/api/v2/alerts" {
+		if r.Method != http.MethodPost {
+			w.WriteHeader(http.StatusMethodNotAllowed)
+		} else if requestCount.Add(1) == 3 || r.URL.Path != "/prefix/api/v2/alerts" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else if assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts)) {
 			acceptedCount.Add(int64(len(alerts)))

@@ -86,6 +86,10 @@ type Receiver struct {
 func NewReceiver(t testing.TB) *Receiver {
 	created := &Receiver{Received: make(chan notifier.PostableAlert, 20_000)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost { // It lists no alerts, and has no status.
+			w.WriteHeader(http.StatusMethodNotAllowed)
+			return
+		}
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
 			return // The sender has stopped.
