@@ -22,7 +22,7 @@ The writes remove `instance`, and replica a delivers a delta of the instance x, 
 | Two pods x and y each count 1, and a load balancer gives each export to one gateway | 2 |
 | One pod counts 1, and sends it to both gateways, or retries at the second. Each gateway sets `service.instance.id` to its own name, which is why the writes remove it | 1 |
 
-The same holds for any removed label. Earlier requests do not help in general: with one pod behind each gateway, or one pod behind both, every request can be equal in the two. The total is right if each replica relays all exports, or if the label that names the pod is kept. A setting that names the gateways' labels would tell them apart.
+The same holds for any removed label, but only while each of its values has always come through one replica. A model that did not write these proofs confirmed the first, and found that limit of this one: behind a load balancer, x and y both show at one gateway in time, which separates the histories. That part is a bug with a possible fix, which was not tried: a write would carry a hash for each removed label, and a partition would count a label toward the origin once one sender has delivered two of its values in one interval. The total is right if each replica relays all exports, or if the label that names the pod is kept. A setting that names the gateways' labels would tell them apart.
 
 ## What is not proved
 
@@ -32,8 +32,9 @@ These have no fix either, but a system with other formats could have one.
 |---|---|
 | An unknown delta from before the kept identities is taken for a resend | It needs an identity beside each stored delta. [Two attempts](bugs/old-resent-delta-is-reported-as-lost.md) without that each refused ordinary resends or left the bug |
 | An upgraded cluster splits a bucket with and without `# TYPE` | It has stored both kinds of series, and [any rule on a line renames one](bugs/upgrade-renames-text-buckets.md) |
-| Rule markers of another cluster from before version 6 are read as the cluster's own | They are stored with the labels of its own, and no sample records its writer |
+| Rule markers of another cluster from before version 6 are read as the cluster's own (`TestStoredMarkerOfAnotherClusterHidesPoints`) | They are stored with the labels of its own, and no sample records its writer |
 | A resend of deltas that 7a90b46 moved within a millisecond gets `sample-conflict` after the lateness window (`TestExpiredResendOfMovedLegacyDeltasIsRefused`) | The registry that moved them has expired, so the three end together again, and the node refuses two. They are saved. Comparing values instead would drop new ones |
 | At the label switch, a named stream's markers end an unnamed one that has taken its old labels (`TestNamedStreamEndsAnUnnamedOneAtTheLabelSwitch`) | The markers are stateless on purpose; see [OTLP labels](otlp-labels.md). No fix was tried |
 | A pair's marker that follows later values of its sender stands for one scrape (`TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape`), and one from before version 3 is never retracted (`TestMarkerFromBeforeClusterVersion3IsNotRetracted`) | Deduplicated values are not kept, and [two other guesses failed](bugs/outage-lets-one-replica-end-series.md#which-values-retract) |
 | A node that stops loses the metadata that it has kept during an outage of partition 0 (`TestMetadataThatAStoppedNodeHasKeptIsLost`) | It needs a file on each node, or a 503 for samples of healthy partitions. No fix was tried |
+| A pair with an interval of over 26 s saves its first scrape twice (`TestPairWithALongIntervalSavesItsFirstScrapeTwice`) | The interval is unknown until a second sample. The other replica's value could be held until then. No fix was tried |

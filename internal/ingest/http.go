@@ -185,7 +185,7 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 		outcome.dropped, outcome.relabelDroppedCount = request.batch.Dropped, request.droppedCount
 	}
 	if count := outcome.dropped.Exemplars; count > 0 && selected.protocol == protocolRemoteWrite2 {
-		outcome.exemplarErr = ErrExemplarsNotStored.Errorf("%d exemplars are refused, since none are stored; their samples are saved, so turn off send_exemplars", count)
+		outcome.exemplarErr = ErrExemplarsNotStored.Errorf("%d exemplars are refused, since none are stored; their samples are saved. Turn off send_exemplars, or use remote write 1.0 or OTLP", count)
 	}
 	return outcome
 }

@@ -435,3 +435,12 @@ func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
 		require.Equal(t, expected, listOffsets(markers))
 	}
 }
+
+// This is an expected failure: the correct result has only the samples of the first sender.
+func TestPairWithALongIntervalSavesItsFirstScrapeTwice(t *testing.T) {
+	p := newVersion8PairTest(t)
+	p.deliverLive(append(listScrapes(1, 60_000, 0, 0, 3), listScrapes(2, 60_000, 30_000, 0, 3)...), nil)
+	values, _ := p.finishSeries()
+	require.Equal(t, []int64{0, 30_000}, listOffsets(values[:2]))
+	require.Len(t, values, 4)
+}

@@ -18,4 +18,4 @@ The assumption above was wrong for 2.0. Its specification (2.0-rc.4) forbids a s
 
 So a 2.0 request with exemplars now gets 400, `exemplars-not-stored`, with all its samples saved and counted. Version 1.0 has no such counts, so a 400 would make its senders report the samples as lost; it keeps 204. So do start timestamps: they are a field of a sample that is written, and the specification has no count for them.
 
-**Cost.** A 2.0 sender that ignores the headers reports such a batch as failed. No real sender was run against this.
+**Cost.** A 2.0 sender that ignores the headers reports such a batch as failed. The Collector's exporter does, and cannot omit exemplars. In a model's independent test, neither it nor Prometheus 3 lost a sample.
