@@ -46,7 +46,9 @@ func (s *streamTest) restoreFrom(source *streamTest, saved []testSample) {
 	for _, sample := range saved {
 		key, ids := newSamples(0, sample).Keys[0], make([]store.SeriesID, 1)
 		source.local.store.Resolve([]serieskey.Hash{newSamples(0, sample).Hashes[0]}, [][]byte{key}, ids)
-		applyCommand(s.local, EncodeStateRestore(0, [][]byte{key}, source.local.ExportSenderStates(AllOwnerships, ids)))
+		if states := source.local.ExportSenderStates(AllOwnerships, ids); len(states[0]) > 0 { // A backup omits an empty one.
+			applyCommand(s.local, EncodeStateRestore(0, [][]byte{key}, states))
+		}
 	}
 	s.sendSamples(FromArchive|store.Imported|store.BypassLateness, 0, saved)
 }

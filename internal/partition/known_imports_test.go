@@ -36,3 +36,19 @@ func TestRestoredStreamWithoutAFingerprintMergesWithACollidingOne(t *testing.T) 
 	target.sendSamples(FromArchive|store.Imported|store.BypassLateness, 0, listStream("0", 2, 4, 6))
 	require.Len(t, target.advanceWatermark(20, math.MinInt64), 11, "the correct count is 9")
 }
+
+// The source has as many shapes as it keeps, so it forgets the instrument of the expired stream.
+func TestRestoredStreamBeyondTheKeptShapesMergesWithACollidingOne(t *testing.T) {
+	for shapeCount, expectedCount := range map[int]int{0: 9, maxPastOwnerships: 11} {
+		source, target := &streamTest{t, newPairTest(t).local}, &streamTest{t, newPairTest(t).local}
+		for shape := range shapeCount {
+			source.local.instruments.history.addOwnership(uint64(shape), ownership{1, startTime, startTime})
+		}
+		source.sendSamples(0, 2, listStream("0", 2, 4, 6))
+		target.sendSamples(0, 1, listStream("0", 1, 1, 10))
+		saved := source.advanceWatermark(100, math.MinInt64)
+		target.advanceWatermark(100, math.MinInt64)
+		target.restoreFrom(source, saved)
+		require.Len(t, target.advanceWatermark(110, math.MinInt64), expectedCount, "the correct count is 9 with %d shapes", shapeCount)
+	}
+}
