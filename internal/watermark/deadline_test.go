@@ -85,19 +85,23 @@ func TestShortFaultDoesNotHoldTheWatermarkForSeriesThatOvertakeEachOther(t *test
 	}
 }
 
+func runRecurringFaultsBesideASmallGateway(seed uint64) *fleet {
+	f := newLiveFleet(2)
+	f.random = rand.New(rand.NewPCG(seed, 9))
+	f.addDevices(queueSender{id: 100, rate: 100, backoff: second}, 5, minute, 0, 5*minute, true)
+	f.run(5*minute + int64(seed)*second)
+	for range 20 {
+		f.injectShortFault()
+		f.run(26 * second)
+	}
+	return f
+}
+
 // Their usual delay is unknown or too low when the faults begin, but the usual age of their writes is known.
 func TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		f := newLiveFleet(2)
-		f.random = rand.New(rand.NewPCG(seed, 9))
-		f.addDevices(queueSender{id: 100, rate: 100, backoff: second}, 5, minute, 0, 5*minute, true)
-		f.run(5*minute + int64(seed)*second)
-		for range 20 {
-			f.injectShortFault()
-			f.run(26 * second)
-		}
-		f.requireDelivery(t, 154*second)
+		runRecurringFaultsBesideASmallGateway(seed).requireDelivery(t, 154*second)
 	}
 }
 
@@ -149,7 +153,7 @@ func TestSimulationsPassWithCheckpointsOfEarlierClusterVersions(t *testing.T) {
 	t.Parallel()
 	needsVersion8 := []string{
 		t.Name(), "TestOneShortFaultDoesNotAgeTheWatermarkBesideASparseGateway", "TestRecurringFaultsDoNotHoldTheWatermarkForSmallGateways",
-		"TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage",
+		"TestRecurringFaultsCanHoldTheWatermarkForASmallGatewayWithRandomDelays", "TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage",
 	}
 	needsVersion7 := append([]string{
 		"TestFaultsDoNotRenewTheGapAfterOneLateScrape", "TestLateScrapesInAForgottenRangeDoNotRenewAGap", "TestManyLateScrapesProlongARecovery",

@@ -111,3 +111,14 @@ func TestRestartsAtClusterVersion6AgeTheWatermarkBesideAnExporter(t *testing.T) 
 	require.Empty(t, f.refusedIDs)
 	require.Greater(t, f.maxAge, 2*minute, "unexpected pass")
 }
+
+// The correct result is at most 30 s from 3 minutes after the last fault.
+func TestRecurringFaultsCanHoldTheWatermarkForASmallGatewayWithRandomDelays(t *testing.T) {
+	t.Parallel()
+	f := runRecurringFaultsBesideASmallGateway(81)
+	f.run(154 * second)
+	f.maxAge = 0
+	f.run(5 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.Greater(t, f.maxAge, 30*second, "unexpected pass")
+}

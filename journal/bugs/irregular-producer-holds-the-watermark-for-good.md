@@ -47,5 +47,18 @@ The deadline alone changes no refusal; [other fixes](sparse-producers-lose-their
 
 Those 198 are mostly producers within 100 s of the end of the lateness window (127), and gateways with a few series and intervals of 2 to 5 minutes (62). Their gaps equal those of a backlog until they time out.
 
+## Real nodes
+
+Three nodes, with 20 kills or pauses of one node in 10 minutes, in three runs on a shared machine. Five minutes before the first, these senders begin: late scrapes, a producer that is 7 minutes behind, a gateway of 30 series with delays of up to 5 minutes, one with five series that overtake each other, and one with five series and random delays of up to 5 minutes. No sample was refused.
+
+| Tracker | Highest age, s | Last over 30 s, in s after the last fault |
+|---|---|---|
+| With the deadline | 242, 477, 248 | 121, over 300, 119 |
+| With the usual age for irregular producers too | 25, 449, 367 | Never, 186, 60 |
+
+So one run misses the goal of 180 s, and two refuse instant queries during the faults. Which sender held them was not recorded. In simulation each of the three gateways alone ages the watermark by over 100 s in 10 to 22 of 100 such histories, and only the last one delays the recovery, in 1: `TestRecurringFaultsCanHoldTheWatermarkForASmallGatewayWithRandomDelays`.
+
+## Cost and tests
+
 - **Cost:** a producer takes about 100 more bytes, and about 30 in a checkpoint from cluster version 8 on. After a restart from an earlier checkpoint the usual age is unknown, so only the deadline applies.
 - **Tests:** `internal/watermark/deadline_test.go`, `TestCheckpointKeepsWriteAgesFromVersion8`.

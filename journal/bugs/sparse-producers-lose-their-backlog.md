@@ -20,5 +20,5 @@ Each ran on 8,000 or 10,000 histories with slow senders.
 
 140 histories, of which 65 have a producer that is 500 to 585 s behind, and 33 a gateway with intervals of 2 to 5 minutes. Most of those that were traced have a queue that sends out of order at 1.05 times the clock's rate, so one series fills the gaps of another. `TestUnorderedBacklogOfASmallGatewayIsRefused` has one.
 
-- **Cost:** the producers of the first row now hold the watermark after faults, like others near the end of the window. Of 4,000 such histories, it becomes over 30 s old in 3,318 instead of 3,043.
+- **Cost:** the producers of the first row now hold the watermark after faults, like others near the end of the window. Of 4,000 such histories, it becomes over 30 s old in 3,318 instead of 3,039.
 - **Tests:** `TestIntervalOfAProducerNearTheEndOfTheWindowIsLearned`, `TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage`.
