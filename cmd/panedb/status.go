@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -23,7 +24,8 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := c.Client.getStatus(ctx)
+	var status node.Status
+	err := c.Client.call(ctx, http.MethodGet, node.StatusPath, url.Values{"confirm": {"true"}}, &status)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -20,11 +21,25 @@ const (
 	maxConcurrentCalls = 64
 )
 
-// Status returns the state of the cluster.
+// statusRequest is the request of statusMethod. A coordinator of an earlier release ignores its fields.
+type statusRequest struct {
+	NeedsNewReports bool `json:",omitempty"`
+}
+
+// Status returns the state of the cluster, by reports that are up to epoch.MaxReportAge old.
 func (s *Service) Status(ctx context.Context) Status {
-	callContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	return s.fetchStatus(ctx, statusRequest{}, inspectionTimeout)
+}
+
+// ConfirmStatus is Status, but counts a node as alive only if it has reported since the call.
+func (s *Service) ConfirmStatus(ctx context.Context) Status {
+	return s.fetchStatus(ctx, statusRequest{NeedsNewReports: true}, inspectionTimeout+epoch.MaxReportAge)
+}
+
+func (s *Service) fetchStatus(ctx context.Context, request statusRequest, timeout time.Duration) Status {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if status, err := decodeReply[Status](s.callCoordinator(callContext, statusMethod, metadata.Encode(struct{}{}))); err == nil {
+	if status, err := decodeReply[Status](s.callCoordinator(callContext, statusMethod, metadata.Encode(request))); err == nil {
 		return status
 	}
 	catalog := s.getCatalog()
@@ -35,12 +50,30 @@ func (s *Service) Status(ctx context.Context) Status {
 	return status
 }
 
-func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) {
+func (s *Service) handleStatus(ctx context.Context, request statusRequest) (Status, error) {
+	calledAt := time.Now()
 	health, isCoordinator := s.readDriverHealth(ctx)
+	// Within epoch.MaxReportAge, each node has reported again or has left health.Nodes.
+	for elapsed := time.Duration(0); isCoordinator && request.NeedsNewReports && hasOlderReport(health, elapsed); {
+		if !syncutil.Sleep(ctx, retryDelay) {
+			return Status{}, ctx.Err()
+		}
+		elapsed = time.Since(calledAt)
+		health, isCoordinator = s.readDriverHealth(ctx)
+	}
 	if !isCoordinator {
 		return Status{}, s.newNotCoordinatorError()
 	}
 	return buildStatus(s.getCatalog(), s.identity.Node, s.state.Get().Published, health), nil
+}
+
+func hasOlderReport(health epoch.Health, age time.Duration) bool {
+	for _, node := range health.Nodes {
+		if node.ReportAge >= age.Milliseconds() {
+			return true
+		}
+	}
+	return false
 }
 
 // inspection is the reply of inspectMethod.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/bootstrap"
@@ -76,4 +77,17 @@ func TestRemovedNodeCountsAfterAMemberTakesItsAddress(t *testing.T) {
 	moved.PeerAddress, moved.Version = catalog.Nodes[3].PeerAddress, state.Catalog.Version
 	state.Catalog.Nodes[2] = moved
 	require.Equal(t, 3, buildStatus(catalog.WithDelta(state.Catalog.GetDelta(catalog.Version)), 1, Published{}, health).ExpectedCopies)
+}
+
+func TestConfirmedStatusIsNotHealthyRightAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	asked := c.nodes[0]
+	var status Status
+	c.waitUntil(func(t *assert.CollectT) {
+		status = asked.ConfirmStatus(c.ctx)
+		assert.Equal(t, "healthy", status.Health)
+	})
+	c.crash(c.nodes[1+slices.IndexFunc(c.nodes[1:], func(node *testNode) bool { return node.LocalNode() != status.Coordinator })])
+	require.NotEqual(t, "healthy", asked.ConfirmStatus(c.ctx).Health)
 }

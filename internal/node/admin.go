@@ -42,7 +42,11 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		status := n.coordinator.Status(r.Context())
+		getStatus := n.coordinator.Status
+		if r.Form.Get("confirm") == "true" {
+			getStatus = n.coordinator.ConfirmStatus
+		}
+		status := getStatus(r.Context())
 		if ids := tenant.ListFromContext(r.Context()); ids != nil {
 			own := n.tenants.RestrictProducers(ids, partition.ProducerCounts{Total: status.Producers, Lagging: status.LaggingProducers, Silent: status.SilentProducers})
 			status.Producers, status.LaggingProducers, status.SilentProducers = own.Total, own.Lagging, own.Silent

@@ -21,7 +21,7 @@ If a machine is replaced and provisioned again, it has exactly the files and fla
 
 A peer that cannot write its record, or whose key is in its data directory, has no evidence, so founding then needs `panedb init`. That includes both shipped deployments: a secret of Kubernetes and `/etc` under `ProtectSystem=strict` are read-only. They do not run the command by themselves, since a step that is part of the provisioning is repeated with it. `panedb cluster` needs no step.
 
-**Left:** all initial peers lose their data and a writable key directory together, and are provisioned again while no other member reaches them. By the argument above, only the first two options cover that. The record is also missed if a peer returns with another advertised address.
+**Left:** all initial peers lose their data and a writable key directory together, and are provisioned again while no other member reaches them. By the argument above, only the first two options cover that. The record is also missed if a peer returns with another advertised address. `TestFoundersThatLoseTheirRecordsTooFoundASecondCluster` is an expected failure for the first case.
 
 **Tests:** `TestWipedFoundersWaitForTheirUnlistedMembers`, `TestFounderWithoutAMemberRecordNeedsInit`. The manifests' new step has not run on Kubernetes.
 

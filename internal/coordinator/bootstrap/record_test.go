@@ -73,3 +73,19 @@ func TestFounderWithoutAMemberRecordNeedsInit(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, founder.record.Error, "is in the data directory")
 }
+
+// This is an expected failure: see docs/known-issues.md.
+func TestFoundersThatLoseTheirRecordsTooFoundASecondCluster(t *testing.T) {
+	configs := newRecordingConfigs(t)
+	founders := newEmptyFounders(t, configs)
+	_, catalog, err := founders[0].findCluster(t.Context(), false)
+	require.NoError(t, err)
+	catalog.Nodes[3] = metadata.Node{ID: 3, State: metadata.Active, Registration: newConfig(t).Registration} // It answers no probe.
+	for index, founder := range founders {
+		founder.RecordMembers(catalog)
+		configs[index].RecordDirectory = t.TempDir()
+	}
+	_, second, err := newEmptyFounders(t, configs)[0].findCluster(t.Context(), false)
+	require.NoError(t, err, "unexpected pass: the founders wait")
+	require.Len(t, second.Nodes, 2)
+}

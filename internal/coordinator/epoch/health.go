@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"slices"
+	"time"
 
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -9,6 +10,9 @@ import (
 
 // UnknownSize is a count of series or bytes that has not been measured.
 const UnknownSize = -1
+
+// MaxReportAge bounds NodeHealth.ReportAge.
+const MaxReportAge = maxReportAge * time.Millisecond
 
 // Health is the Driver's soft state, for status pages.
 type Health struct {
@@ -29,6 +33,8 @@ type NodeHealth struct {
 	// IsIsolated is set if the node has faulty links into several zones.
 	IsIsolated bool
 	ClockSkew  int64 // the node's clock minus the cluster clock
+	// ReportAge is the time since its last report, in milliseconds.
+	ReportAge int64
 }
 
 // GroupHealth is the soft state of a group.
@@ -47,7 +53,9 @@ func (d *Driver) GetHealth(now int64) Health {
 	health := Health{Clock: d.getClock(now), ServesEpoch: d.hasPublished && now-d.publishedOpenedAt <= MaxAge, Nodes: map[topology.NodeID]NodeHealth{}}
 	for _, member := range d.memberList {
 		if member.hasRecentReport(now) {
-			health.Nodes[member.id] = NodeHealth{Condition: member.report.Condition, Slow: member.isSlow, IsIsolated: d.isolatedNodes[member.id], ClockSkew: member.clockOffset - d.clockOffset}
+			health.Nodes[member.id] = NodeHealth{
+				Condition: member.report.Condition, Slow: member.isSlow, IsIsolated: d.isolatedNodes[member.id], ClockSkew: member.clockOffset - d.clockOffset, ReportAge: now - member.reportedAt,
+			}
 		}
 	}
 	for index, group := range d.groups {
