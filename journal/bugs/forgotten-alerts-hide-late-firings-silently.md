@@ -7,3 +7,4 @@
 - **Wrong guess:** That the timeline's start time shows it. The state of release 7a90b46 has a late start time too, so every upgrade from it would have reported the limit.
 - **Test:** `TestEndedAlertsStayWithinTheBudget`.
 - **What remains:** The firing is still not notified, and a node that takes the rule over does not report it.
+  That breaks A2. A fix would read from `ALERTS` whether such a row's firing was notified; it was not tried. `TestLateSamplesStartNoAlertOverTheBudgetOfEndedAlerts` is the expected failure.

@@ -17,4 +17,4 @@
 - **The lost ends** that had spoken against it, such as those of a cluster that a restore replaces, are handled the other way round. After each hour in which a node has seen the watermark advance at every minute, it ends the listed alerts of its current rules that nobody has sent for an hour. The external labels must have its values.
 - **Tests:** `TestFiringAlertOutlastsTwoHoursWithoutAnyNode` in `test/rules`, which restores the deleted expected failure; `TestOnlyADeadMansSwitchExpiresInAnOutageOfADay`; `TestWorkingClusterEndsTheAlertsThatNobodyResends`.
 - **Cost:** A heartbeat alert that reads a series outlives the cluster by 24 hours instead of one. So do the alerts of a cluster that is shut down for good, and those in an Alertmanager that is removed from the list. Each node lists Alertmanager's alerts once an hour.
-- **What remains:** An outage of over 24 hours.
+- **What remains:** An outage of over 24 hours; `TestOutageOfOverADayResolvesAlertsAndDropsChanges` is the expected failure. A longer validity would keep the alerts of a cluster that is shut down firing for as long.

@@ -385,6 +385,23 @@ func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
 	require.Contains(t, node.getEvaluation("High").LastError, "the rule has forgotten its ended alerts")
 }
 
+// This is an expected failure for the small memory limit.
+func TestLateSamplesStartNoAlertOverTheBudgetOfEndedAlerts(t *testing.T) {
+	for alertBudget, isNotified := range map[int64]bool{4: false, 400: true} {
+		f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", `labels: {value: "{{ $value }}"}`))
+		f.MemoryLimit = alertBudget * memoryPerAlert
+		node := startNode(f)
+		for step := range int64(30) {
+			node.RunLoads(step, float64(2+step))
+			node.dispatchChanges()
+		}
+		f.Write("load", "late", startTime+5*pane, 99)
+		f.Write("load", "late", startTime+6*pane, 0)
+		node.RunLoads(30, 32)
+		require.Equal(t, isNotified, slices.Contains(node.dispatchChanges(), "late from 5"), "if the bug is fixed, expect the start at any budget")
+	}
+}
+
 func TestOwnAlertLinksToTheListOfRules(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
 	node := startNode(f)

@@ -66,7 +66,6 @@ func failSecondAlertmanager(t *testing.T) *fixture {
 	return f
 }
 
-// The firings that start and end during the failure are a limit: their number has no bound.
 func TestAlertmanagerThatMissedChangesGetsTheirNetEffect(t *testing.T) {
 	f := failSecondAlertmanager(t)
 	for seconds := int64(30); seconds <= 1800; seconds += 15 {
@@ -77,6 +76,35 @@ func TestAlertmanagerThatMissedChangesGetsTheirNetEffect(t *testing.T) {
 	f.dispatchAt(1800)
 	f.alertmanagers[1].setStatus(http.StatusOK)
 	require.Equal(t, []string{"continued 0..", "ended 0..15", "new 15.."}, f.takeDelivered(1))
+}
+
+// This is an expected failure: the second Alertmanager should get "brief 15.." and "brief 15..30" too.
+func TestFailingAlertmanagerMissesTheFiringsThatEndMeanwhile(t *testing.T) {
+	f := failSecondAlertmanager(t)
+	f.rules[0].toggleAlert("brief", 15, 30)
+	require.Subset(t, f.dispatchAt(30), []string{"brief 15..", "brief 15..30"})
+	f.dispatchAt(30)
+	f.alertmanagers[1].setStatus(http.StatusOK)
+	require.NotContains(t, f.takeDelivered(1), "brief 15..", "if the bug is fixed, expect it")
+}
+
+// This is an expected failure. Alertmanager resolves the first alert at its endsAt, and never gets the start of the second.
+func TestOutageOfOverADayResolvesAlertsAndDropsChanges(t *testing.T) {
+	const outage = 25 * time.Hour
+	f := newFixture(t, 1, "High")
+	target := f.alertmanagers[0]
+	f.rules[0].toggleAlert("firing", 0)
+	f.Dispatch()
+	f.waitForDelivery(0)
+	require.Less(t, target.takeReceived()[0].EndsAt.Sub(time.UnixMilli(origin)), outage, "if the bug is fixed, expect a later end")
+
+	target.setStatus(http.StatusServiceUnavailable)
+	f.rules[0].toggleAlert("brief", 15, 30)
+	f.seconds.Store(30)
+	f.Dispatch()
+	f.seconds.Store(int64(outage.Seconds()))
+	f.Dispatch()
+	require.Equal(t, 2, f.countOutcome("expired"), "if the bug is fixed, expect both changes to be sent")
 }
 
 func TestNextEvaluatorSendsTheEndsThatAnAlertmanagerMissed(t *testing.T) {
