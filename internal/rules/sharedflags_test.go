@@ -58,7 +58,8 @@ func TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles(t *testin
 	requireSite("b", "a member succeeds a source that has left")
 
 	startMember(2, "")
-	requireSite("b", "the values stay until the other nodes have had their turn")
+	require.Equal(t, "b", joined.GetExternalLabels()["site"], "the labels stay until the other nodes have had their turn")
+	require.Empty(t, joined.GetAlertmanagerURLs(), "a removed Alertmanager gets no further alert")
 	startMember(3, "b")
 	joined.loader.ClearReleasedFlags(t.Context())
 	requireSite("b", "another node has the flags")

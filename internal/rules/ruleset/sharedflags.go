@@ -20,8 +20,8 @@ const releasedFlagTimeout = time.Minute
 
 // sharedFlag is the document of one flag.
 type sharedFlag[T any] struct {
-	// Source is the node that has Value. It is 0 once that node has started without the flag. Value then
-	// stays until another node has published its own, or until ClearReleasedFlags.
+	// Source is the node that has Value. It is 0 once that node has started without the flag. External labels
+	// then stay until another node has published its own, or until ClearReleasedFlags.
 	Source topology.NodeID `json:"source,omitempty"`
 	Value  T               `json:"value,omitempty"`
 }
@@ -82,16 +82,14 @@ type flagChange struct {
 // PublishFlags makes one attempt to replace each shared flag that this node must change.
 func (l *Loader) PublishFlags(ctx context.Context) { l.applyFlagChanges(ctx, l.listFlagChanges()) }
 
-// ClearReleasedFlags makes one attempt to remove each value whose source has started without its flag.
+// ClearReleasedFlags makes one attempt to remove the external labels, if their source has started without its flag.
 func (l *Loader) ClearReleasedFlags(ctx context.Context) {
 	l.applyFlagChanges(ctx, l.listReleasedFlags())
 }
 
 func (l *Loader) listReleasedFlags() (changes []flagChange) {
-	for _, key := range []string{alertmanagersKey, externalLabelsKey} {
-		if current, previous := readSharedFlag[json.RawMessage](l.store.documents, key); current.Source == 0 && len(current.Value) > 0 {
-			changes = append(changes, flagChange{key, previous, []byte("{}")})
-		}
+	if current, previous := readSharedFlag[json.RawMessage](l.store.documents, externalLabelsKey); current.Source == 0 && len(current.Value) > 0 {
+		changes = append(changes, flagChange{externalLabelsKey, previous, []byte("{}")})
 	}
 	return changes
 }
@@ -120,8 +118,10 @@ func (l *Loader) listFlagChanges() []flagChange {
 func appendFlagChange[T any](changes []flagChange, documents Cluster, key string, own T, isSet, replacesDeadSource bool) []flagChange {
 	current, previous := readSharedFlag[json.RawMessage](documents, key)
 	source, isMember := documents.Map().Nodes[current.Source]
-	isSource, next := current.Source == documents.LocalNode(), sharedFlag[json.RawMessage]{Value: current.Value}
-	if isSet {
+	isSource, next := current.Source == documents.LocalNode(), sharedFlag[json.RawMessage]{}
+	if !isSet && key == externalLabelsKey {
+		next.Value = current.Value
+	} else if isSet {
 		next.Source = documents.LocalNode()
 		next.Value, _ = json.Marshal(own) // Strings always marshal.
 	}
