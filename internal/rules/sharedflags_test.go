@@ -1,11 +1,15 @@
 package rules
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -67,4 +71,44 @@ func TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles(t *testin
 	startMember(3, "")
 	joined.loader.ClearReleasedFlags(t.Context())
 	requireSite("", "no node has the flags any more")
+}
+
+// tickingMember has a new epoch each second.
+type tickingMember struct{ rulestest.MemberView }
+
+func (m tickingMember) WaitPublished(ctx context.Context, after uint64) (topology.Published, error) {
+	syncutil.Sleep(ctx, time.Second)
+	return topology.Published{Epoch: topology.Epoch{Number: after + 1}}, ctx.Err()
+}
+
+func TestPublisherRemovesExternalLabelsThatHaveHadNoSourceForAMinute(t *testing.T) {
+	f, cluster := rulestest.NewFixture(t, ""), topology.NewStaticMap(make([]string, 2), 1, 1)
+	cluster.ClusterVersion = topology.ClusterVersion6
+	newMember := func(id topology.NodeID, externalLabels map[string]string) *Service {
+		service, err := New(Config{Directory: t.TempDir(), ExternalLabels: externalLabels, Cluster: tickingMember{rulestest.MemberView{Fixture: f, ID: id, ClusterMap: cluster}}})
+		require.NoError(t, err)
+		return service
+	}
+	site := map[string]string{"site": "a"}
+	newMember(1, site).loader.PublishFlags(t.Context())
+	first, second, secondWithoutFlag := newMember(1, nil), newMember(2, site), newMember(2, nil)
+	synctest.Test(t, func(t *testing.T) {
+		requireLabels := func(expected map[string]string, seconds int) {
+			for second := range seconds {
+				time.Sleep(time.Second)
+				synctest.Wait()
+				require.Equal(t, expected, first.GetExternalLabels(), "after %d s", second+1)
+			}
+		}
+		secondContext, stopSecond := context.WithCancel(t.Context())
+		go first.loader.RunFlagPublisher(t.Context())
+		go second.loader.RunFlagPublisher(secondContext)
+		requireLabels(site, 180)
+
+		stopSecond()
+		go secondWithoutFlag.loader.RunFlagPublisher(t.Context())
+		requireLabels(site, 60)
+		time.Sleep(10 * time.Second)
+		requireLabels(nil, 1)
+	})
 }

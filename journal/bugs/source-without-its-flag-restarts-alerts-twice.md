@@ -5,5 +5,5 @@
 - **Cause:** The node removed the value together with its claim to it.
 - **Fix:** It gives up only the claim to the labels. Any node removes them once they have had no source for a minute.
 - **A first version** kept the Alertmanagers for that minute too, so one that no node had any more still got new alerts. An earlier independent script showed that. They are removed at once again; a gap in them delays firing alerts until the next resend.
-- **Test:** `TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles`.
+- **Test:** `TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles`, and `TestPublisherRemovesExternalLabelsThatHaveHadNoSourceForAMinute` for the timer.
 - **Cost:** The removal of `--external-label` from the last node takes effect a minute later.

@@ -233,6 +233,7 @@ func TestWorkingClusterEndsTheAlertsThatNobodyResends(t *testing.T) {
 	target.listed[1].GeneratorURL = "http://other.test/graph?g0.expr=up"
 	target.listed[2].Labels = labels.FromStrings("alertname", "Other", "region", "eu")
 	target.listed[3].Labels = labels.FromStrings("alertname", "High", "region", "us")
+	target.listed[5].EndsAt = time.UnixMilli(origin).Add(6*time.Hour + OutageValidity) // Alertmanager's clock is slow.
 	var working workingSpan
 	var watermark int64
 	f.config.GetWatermark = func() int64 { return watermark }
@@ -252,7 +253,7 @@ func TestWorkingClusterEndsTheAlertsThatNobodyResends(t *testing.T) {
 	f.seconds.Add(7200)
 	require.Empty(t, runChecks(60, false), "after a pause of the node")
 	ended := runChecks(1, false)
-	require.Len(t, ended, 2*abandonedBatchSize-4, "not the recent alert, or those of other senders")
+	require.Len(t, ended, 2*abandonedBatchSize-5, "not the recent alerts, or those of other senders")
 	expected.EndsAt = time.UnixMilli(f.getTime()).Add(-ResendInterval).UTC()
 	require.Equal(t, expected, ended[0])
 }
