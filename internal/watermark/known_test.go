@@ -122,3 +122,81 @@ func TestRecurringFaultsCanHoldTheWatermarkForASmallGatewayWithRandomDelays(t *t
 	require.Empty(t, f.refusedIDs)
 	require.Greater(t, f.maxAge, 30*second, "unexpected pass")
 }
+
+// Outages of 3 s recur every 31 s, and each retry of one sender meets one. The correct result is no refusal.
+func TestSenderWhoseRetriesMeetShortOutagesForOverNineMinutesIsRefused(t *testing.T) {
+	t.Parallel()
+	for duration, refusedCount := range map[int64]int{8 * minute: 0, 12 * minute: 1} {
+		f := newLiveFleet(8)
+		f.senders[0].resumeAt = f.clock + duration
+		for f.clock < f.senders[0].resumeAt {
+			f.stopCluster(3 * second)
+			f.run(28 * second)
+		}
+		f.run(5 * minute)
+		require.Len(t, f.refusedIDs, refusedCount, "a lower count after %d s is an unexpected pass", duration/second)
+	}
+}
+
+// The series began during an outage, and its producer's backlog still gains on the clock. The correct result is no refusal.
+func TestUnseenSeriesIsRefusedWhileItsProducerCatchesUp(t *testing.T) {
+	t.Parallel()
+	for delay, refusedCount := range map[int64]int{4 * minute: 0, 8 * minute: 1} {
+		f := newLiveFleet(8)
+		for _, s := range f.senders {
+			s.speed = 2
+		}
+		write := Write{Producer: 0, Series: 1000, Timestamp: f.clock + minute, Samples: 1}
+		f.stopCluster(20 * minute)
+		f.run(delay)
+		f.save(write)
+		require.Greater(t, f.getAge(), 2*minute)
+		require.Len(t, f.refusedIDs, refusedCount, "a lower count after %d s is an unexpected pass", delay/second)
+	}
+}
+
+// runOverloadOfOneSender refuses the only sender of a healthy node, beside eight current producers.
+func runOverloadOfOneSender(duration int64) *fleet {
+	f := newLiveFleet(8)
+	f.addQueueSender(queueSender{id: 100, interval: 15 * second, rate: 100, backoff: 5 * second})
+	f.run(2 * minute)
+	f.isOverloaded[0] = true
+	f.run(duration)
+	f.isOverloaded[0] = false
+	f.run(5 * minute)
+	return f
+}
+
+// The correct result is no refusal.
+func TestOverloadOfANodesOnlySenderForOverTwentyMinutesRefusesIt(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, runOverloadOfOneSender(15*minute).refusedIDs)
+	require.True(t, runOverloadOfOneSender(35 * minute).refusedIDs[100], "unexpected pass")
+}
+
+// Alerts are evaluated at the watermark. The correct result is that those of the current producers do not wait.
+func TestOverloadOfOneSenderStopsTheWatermarkOfCurrentProducers(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, runOverloadOfOneSender(15*minute).maxAge, 5*minute, "unexpected pass")
+}
+
+// A third of the pushes of 24 producers are up to 200 s late, and none is queued. The cluster is down for 20 s of each
+// of 7 minutes. The correct result is at most 30 s from 3 minutes after the last outage.
+func TestRecurringOutagesHoldTheWatermarkForLatePushes(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	for arrival := f.clock; arrival < f.clock+14*minute; arrival += 100 {
+		delay := f.random.Int64N(pickRandom(f.random, 500, 500, 200*second))
+		write := Write{Producer: 100 + f.random.Uint64N(24), Series: f.random.Uint64N(2), Timestamp: floorTo(arrival, second) - delay, Samples: 1}
+		f.inFlight = append(f.inFlight, delayedWrite{arrival, write})
+	}
+	for range 7 {
+		f.run(40 * second)
+		f.stopCluster(20 * second)
+	}
+	f.run(3 * minute)
+	f.maxAge = 0
+	f.run(3 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.Greater(t, f.maxAge, 30*second, "unexpected pass")
+}
