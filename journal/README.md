@@ -190,11 +190,13 @@ One file for each design decision: the problem, the options with their measureme
 
 - [fault-checker](fault-checker.md): The independent fault check
 - [fault-runs](fault-runs.md): Runs of the fault checker
+- [indistinguishable-writes](indistinguishable-writes.md): Writes that no receiver can tell apart
 - [fuzz-runs](fuzz-runs.md): The runs of the fuzz targets
 - [release-f86673b-bugs](release-f86673b-bugs.md): What became of the bugs that were listed for f86673b
 - [unreleased-branch](unreleased-branch.md): The work after bbeab1f that CI refused
 - [open-after-version-6](open-after-version-6.md): What the fixes of cluster version 6 left open, replaced and cost
-- [open-after-version-7](open-after-version-7.md): The same for version 7, with all that is still open
+- [open-after-version-7](open-after-version-7.md): The same for version 7
+- [open-after-version-8](open-after-version-8.md): The same for version 8, with all that is still open
 
 ## Parameters
 

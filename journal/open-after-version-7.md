@@ -1,6 +1,6 @@
 # What the fixes of cluster version 7 left open, replaced and cost
 
-The [known issues](../docs/known-issues.md) list the open bugs that a run or a test has shown. This entry has the rest, for the next fixes. It replaces the open lists of [version 6](open-after-version-6.md).
+This is the state at release 518354f. [A later entry](open-after-version-8.md) has what is still open.
 
 ## Attempts that failed
 

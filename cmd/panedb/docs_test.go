@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -96,6 +97,19 @@ func TestRelativeLinksResolve(t *testing.T) {
 				assert.Contains(t, listAnchors(t, target), anchor, "%s links to %s", page, link)
 			}
 		}
+	}
+}
+
+func TestKnownIssuesNameExistingTests(t *testing.T) {
+	var definedNames []string
+	require.NoError(t, filepath.WalkDir(repositoryRoot, func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, "_test.go") {
+			definedNames = append(definedNames, findCaptures(`(?m)^func (Test\w+)`, readRepositoryFile(t, strings.TrimPrefix(path, repositoryRoot)))...)
+		}
+		return err
+	}))
+	for _, name := range findCaptures("`(Test\\w+)`", readRepositoryFile(t, "docs/known-issues.md")) {
+		assert.True(t, slices.Contains(definedNames, name), name)
 	}
 }
 
