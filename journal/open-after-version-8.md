@@ -14,7 +14,7 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | Slow, unordered backlogs are refused; recurring faults age the watermark | Four attempts [each](bugs/sparse-producers-lose-their-backlog.md) [failed](bugs/irregular-producer-holds-the-watermark-for-good.md) |
 | A pair whose replicas see different labels counts twice | No new attempt after [the third](bugs/label-change-gives-a-pair-two-series.md) |
 
-No fix was tried for these losses and wrong answers: the damaged chunk of a backup, the watermark after a forced removal, wiped founders, the metadata of a stopped node, the extra first scrape of a pair, restored streams without a fingerprint, stale markers that are not retracted, and the rows about data of releases before bbeab1f.
+No fix was tried for these losses and wrong answers: the damaged chunk of a backup, the watermark after a forced removal, wiped founders, the metadata of a stopped node, the extra first scrape of a pair, restored streams without a fingerprint, stale markers that are not retracted, the rows about data of releases before bbeab1f, and the [three refusals](watermark-limits.md) that had counted as limits of the watermark.
 
 ## The review of the limits
 
@@ -59,8 +59,9 @@ Models that had not written them read the changes of existing tests. These are n
 |---|---|---|
 | `TestTargetThatBeginsWithAFailureSavesOnlyThat` | It accepts one foreign `up` of 0 | An expected failure, and stricter than in 518354f |
 | Three tests of remote write 2.0 | Exemplars get 400 | As strict; the behavior has changed |
-| `checkHoldEnds` in the watermark's simulations | Its reference age rises for 20 minutes instead of 100 s | Weaker than its first version. Release 518354f had no such check |
-| `TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles` | It clears the released flags itself | It does not cover the timer |
+| `checkHoldEnds` in the watermark's simulations | Its reference age rises for 20 minutes instead of 100 s | Weaker than its first version, which had failed for one seed that nobody traced. Release 518354f had no such check |
+| `TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles` | It clears the released flags itself | It did not cover the timer, which has its own test since |
+| `TestRandomHistories` of alerts | New. Its optional bound on delays was widened twice, for the known waits of 90 s | Not reviewed |
 | `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt` | Tenants, cut-off calls and restores change its random histories | Stricter overall. It restores only into empty clusters |
 | `TestSmallCheckpointOverTheSizeLimitExpiresAWholeBlock` | A deterministic workload | The same assertions |
 | The scenarios of `test/faults` | One runs per core instead of two | As strict, with less contention |
