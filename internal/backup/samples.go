@@ -343,8 +343,6 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
 		return err
-	} else if err := r.replaceCorrectedPoints(ctx, files, omitted); err != nil {
-		return err
 	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
 		return err
 	} else if err := r.sendClientSamples(ctx); err != nil {

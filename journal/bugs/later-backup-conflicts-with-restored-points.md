@@ -1,9 +1,11 @@
-# The restore of a later backup conflicted with the points of the first
+# The restore of a later backup conflicts with the points of the first
+
+Open; two fixes were undone.
 
 - **Found by:** a model's independent test.
-- **How it showed:** A cluster without senders restored a backup, and then a later one of the same source. A late sample had arrived between them. The second restore exited with 1 for `sample-conflict`, and the recorded points lacked that sample.
+- **How it shows:** A cluster without senders restores a backup, and then a later one of the same source. A late sample has arrived between them. The second restore exits with 1 for `sample-conflict`, and the recorded points lack that sample.
 - **Cause:** The cluster has the earlier backup's unstored points as samples by then, and the first value of a sample stays.
-- **Fix:** The cluster remembers the source of its last restore. While it has no sender, the recorded points of a later backup of that source replace its own, from two lateness windows before the earlier backup's end.
 - **Failed:** Not storing the adopted points if the source was the same. Another independent test lost 61 of 61 points with exit status 0, because the source had deleted or expired them since. And a third backup still conflicted with the second.
-- **Tests:** `TestLaterBackupCorrectsTheRecordedPointsOfARestoredOne`, `TestLaterBackupKeepsTheRestoredPointsThatItsSourceHasDeleted`.
-- **Cost:** Such a restore reads its newest files once more, and leaves a tombstone for each recorded series. A rerun after an interruption can still report the conflict.
+- **Failed too:** Letting the later backup's newest points replace the stored ones. Late samples can also remove points, as with a filter or `absent()`. A third independent test found 39 disproved points that stayed, now with exit status 0.
+- **Not tried:** Deleting the recorded names in that range first. It must tell a disproved point from one that the source has deleted or expired.
+- **Tests:** `TestLaterBackupConflictsWithTheRecordedPointsOfARestoredOne` is an expected failure. `TestLaterBackupKeepsTheRestoredPointsThatItsSourceHasDeleted` guards against the first attempt.

@@ -43,9 +43,6 @@ type ImportPlan struct {
 	Adoption Adoption `json:"adoption,omitzero"`
 	// AdoptedWatermark, unless it is 0, is that of the backup whose unstored points the rules compute themselves.
 	AdoptedWatermark int64 `json:"adoptedWatermark,omitempty"`
-	// RestoredSourceID and RecordingSince are those of the ruleset.StartDocument.
-	RestoredSourceID string `json:"restoredSourceId,omitempty"`
-	RecordingSince   int64  `json:"recordingSince,omitempty"`
 	// HasUnconfirmedDeletions reports a deletion with an UnconfirmedBy.
 	HasUnconfirmedDeletions bool `json:"hasUnconfirmedDeletions,omitempty"`
 	// UnfinishedIDs holds the Restore.ID of each restore that has begun and not finished.
@@ -62,8 +59,7 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	for id, lease := range *s.restores.getValue() {
 		plan.PrematureNames[id] = lease.PrematureNames
 	}
-	start := s.start.getValue()
-	plan.AdoptedWatermark, plan.RestoredSourceID, plan.RecordingSince = start.GetAdoptedWatermark(), start.RestoredSourceID, start.RecordingSince
+	plan.AdoptedWatermark = s.start.getValue().GetAdoptedWatermark()
 	plan.HasUnconfirmedDeletions = slices.ContainsFunc(deletions.listPending(s.Config.Tenant), func(pending Deletion) bool { return pending.UnconfirmedBy != 0 })
 	if err != nil || plan.SkipsHistory {
 		return plan, err
@@ -160,7 +156,7 @@ func (s *Service) moveStart(ctx context.Context, published topology.Published, s
 	if err := s.storeAdoptedPoints(published, start.GetAdoptedWatermark()); err != nil {
 		return err
 	}
-	start.RecordingSince, start.Names, start.IsAdopted, start.AdoptedSourceID, start.RestoredSourceID = since, nil, false, "", ""
+	start.RecordingSince, start.Names, start.IsAdopted, start.AdoptedSourceID = since, nil, false, ""
 	return nil
 }
 

@@ -111,11 +111,7 @@ type Adoption struct {
 func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted bool, err error) {
 	if restore.SkipsHistory {
 		err = s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
-			previousSince := start.RecordingSince
 			err := s.moveStart(ctx, published, start, restore.HistoryEnd, 0)
-			if published.Watermark == 0 || start.RecordingSince != previousSince {
-				start.RestoredSourceID = restore.SourceID
-			}
 			if start.RestoredThrough = max(start.RestoredThrough, restore.NewestTime); published.Watermark == 0 && s.hasVersion3() {
 				isAdopted = len(restore.Source.Definitions) > 0 && start.RecordingSince == restore.HistoryEnd
 				if start.AdoptedSourceID = ""; isAdopted {

@@ -19,9 +19,6 @@ type StartDocument struct {
 	// RestoredThrough is the newest restored timestamp. Any sample after it and RecordingSince, and through AlertSince, is a sender's.
 	RestoredThrough int64 `json:"restoredThrough,omitempty"`
 
-	// RestoredSourceID identifies the cluster whose backup has set RecordingSince, or is empty.
-	RestoredSourceID string `json:"restoredSourceId,omitempty"`
-
 	// MinAlertTime is AlertSince for a cluster that has yet to restore the backup in its target. It says nothing of imports.
 	MinAlertTime int64 `json:"minAlertTime,omitempty"`
 
