@@ -6,13 +6,11 @@
   - its step was evaluated before the deletion, and written after it;
   - the deletion waits for a recording rule. Its newest samples stay visible meanwhile, so the alert fires for up to the lookback.
 - **Cause:** a deletion selects the samples that were saved before its call. These points are saved later, and describe alerts that did fire.
-- **Fix of the third trigger:** from cluster version 8 on, the end of a pending deletion also removes the later points of its alerts, if no selected series has been continued, and all selected alerts of that name have ended. The partitions list the `ALERTS` samples of clients meanwhile, as for recorded names, and those stay. The removal is logged, so readers of `ALERTS` do not evaluate those steps again.
-- **Wrong first version:** it logged the wider range for the deletion's own selectors, which would have kept late samples from correcting other alerts in those steps.
+- **Not fixed.**
+- **Undone, for the third trigger:** the end of a pending deletion also removed the later points of the matching alerts that had ended, if no selected series had been continued. The clients' own `ALERTS` stayed. A model's independent test deleted `{team="a"}`, while an alert over other series, whose rule sets that label, started, paged and resolved. All 8 of its points were removed, which is worse than the bug. Requiring a start before the call would still remove the later points of such an alert. A right fix must know that the alert's own inputs were deleted.
 - **Rejected:** omitting the points when they are written. The writer cannot tell such an alert from an `absent()` with the same label, and a reader with `unless ALERTS` would page.
-- **Left:**
+- **The other triggers:**
   - With `keep_firing_for` the alert does fire, as in Prometheus, and a rule must mean the same here. Its `ALERTS` cannot both exist and lack the label.
-  - A step that is being written during a deletion that waits for no rule. It needs conditional writes, as for recorded points; those were not built.
-  - A deletion that a restore has begun, or that a failing rule has held long after its steps were settled.
+  - A step that is being written needs conditional writes, as for recorded points; those were not built.
 - **Remedy:** a second deletion, once the alert has ended.
-- **Test:** `TestEndOfAPendingDeletionRemovesTheAlertsThatItsSamplesHaveProlonged`. `TestAlertThatOutlastsADeletionWritesItsLabelsAgain` is an expected failure for the first two.
-- **Cost:** two reads at the end of a pending deletion, in a tenant with alert rules.
+- **Test:** `TestAlertThatOutlastsADeletionWritesItsLabelsAgain`, an expected failure. `TestEndOfAPendingDeletionKeepsTheLaterAlertsOfOtherSeries` has the case that undid the fix.

@@ -97,7 +97,6 @@ func (s *Service) submitDeletion(ctx context.Context, added Deletion) (isApplied
 			added.PendingFrom = math.MaxInt64
 		}
 		added.ErasesTiles = added.IsDue && s.hasVersion8()
-		added.GuardsAlerts = !added.IsDirect && !added.IsDue && added.PendingFrom <= added.MaxTime && len(s.GetRuleSet().AlertsByID) > 0 && s.hasVersion8()
 	case !isRepeated && (!reach.isNear || !canWait && (added.IsDue || s.isUnread(ctx, published, added, reach))):
 		return true, s.sendLoggedCommand(ctx, func() error { return s.deleteDirectly(ctx, reach.matcherSets, added.MinTime, added.MaxTime) }, newLogEntry(added, added.MaxTime))
 	case !canWait:

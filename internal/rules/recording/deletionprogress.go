@@ -8,7 +8,6 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/partition/selection"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/rules/ruleset"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -154,9 +153,6 @@ func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) (par
 		if pending.PendingFrom <= pending.MaxTime {
 			command.PointMatcherSets = reach.pointSelectors
 		}
-		if pending.GuardsAlerts && !pending.IsDirect {
-			command.PointMatcherSets = slices.Concat(command.PointMatcherSets, selectAlertSeries(reach.matcherSets))
-		}
 		if !pending.HasBegun {
 			logEntries[owner] = append(logEntries[owner], newLogEntry(pending, pending.PendingFrom-1))
 		} else if !s.hasVersion6() { // After a forced recovery, only their timestamps tell later samples from the selected ones.
@@ -201,21 +197,8 @@ func (s *Service) finishDeletion(ctx context.Context, published topology.Publish
 	} else if err := s.markOpenSeries(ctx, published, reach); err != nil {
 		return err
 	}
-	endedAlerts, err := s.findEndedAlerts(ctx, published, pending, reach)
-	if err != nil {
-		return err
-	}
 	// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
-	through, entries := pending.Watermark, []Deletion{newLogEntry(pending, pending.Watermark+2*topology.PaneWidth)}
-	if len(endedAlerts) > 0 {
-		alerts := newLogEntry(pending, published.Watermark)
-		alerts.Selectors = nil
-		for _, matchers := range endedAlerts {
-			alerts.Selectors = append(alerts.Selectors, ruleset.FormatSelector(matchers))
-		}
-		through, entries = published.Watermark, append(entries, alerts)
-	}
 	return s.sendLoggedCommand(ctx, func() error {
-		return s.Deleter.FinishDeletion(s.WithTenant(ctx), pending.ID, slices.Concat(reach.pointSelectors, endedAlerts), max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, through))
-	}, entries...)
+		return s.Deleter.FinishDeletion(s.WithTenant(ctx), pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
+	}, newLogEntry(pending, pending.Watermark+2*topology.PaneWidth))
 }

@@ -65,8 +65,6 @@ type Deletion struct {
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 	// ErasesTiles is set by a call with immediate=true. It needs topology.ClusterVersion8.
 	ErasesTiles bool `json:"erasesTiles,omitempty"`
-	// GuardsAlerts is set if the partitions list the clients' samples of ALERTS for findEndedAlerts. It needs topology.ClusterVersion8.
-	GuardsAlerts bool `json:"guardsAlerts,omitempty"`
 	// PartialEnd, unless it is 0, means that a partition has spared selected samples, and is the end of a new call that removes them. It needs topology.ClusterVersion8.
 	PartialEnd int64 `json:"partialEnd,omitempty"`
 }
@@ -220,7 +218,7 @@ func (s *deletionState) appendRestored(restored Deletion, epochNumber uint64) er
 func (s *deletionState) addWithUnreadPart(added Deletion, unreadSelectors []string, epochNumber uint64, now int64) error {
 	if len(unreadSelectors) > 0 && !added.IsDue && !s.isCommitted(added.getKey(), now) {
 		next, unread := *s, added
-		unread.Selectors, unread.PendingFrom, unread.IsDue, unread.GuardsAlerts = unreadSelectors, math.MaxInt64, true, false
+		unread.Selectors, unread.PendingFrom, unread.IsDue = unreadSelectors, math.MaxInt64, true
 		delete(s.Results, unread.getKey())
 		if next.addDeletion(unread, epochNumber, now) == nil && next.addDeletion(added, epochNumber, now) == nil {
 			*s = next

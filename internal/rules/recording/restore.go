@@ -271,7 +271,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.Tenant, restored.HasBegun, restored.IsRestored, restored.HeldUntil = s.Config.Tenant.GetLabelValue(), false, true, 0
-	restored.CommittedAt, restored.IsDue, restored.GuardsAlerts, restored.ErasesTiles = s.getNow(), false, false, false
+	restored.CommittedAt, restored.IsDue, restored.ErasesTiles = s.getNow(), false, false
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		adoption := next.getAdoption(s.Config.Tenant)
 		if adoption.RestoreID != 0 && restored.ID <= adoption.LastDeletionID {
