@@ -225,6 +225,26 @@ func TestReplacedCollectorWithAnotherScheduleContinuesItsStreams(t *testing.T) {
 	require.Contains(t, node.relayPoint("x", -testNow, 50_000, 1), "otlp-collision")
 }
 
+// The refusals in rounds 6 and 7 are an expected failure: y has stopped, and the correct replies have none.
+func TestSurvivorOfOverlappingCollectorsWaitsOnlyUntilTheOtherIsOverdue(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	for round := range int64(10) {
+		require.Equal(t, round < 4 || round > 7, node.relayPoint("x", -testNow, round*10_000, 1) == "", round)
+		if round >= 3 && round < 6 {
+			require.Empty(t, node.relayPoint("y", -testNow, round*10_000+4000, 1), round)
+		}
+	}
+}
+
+func TestReplacedPodsDoNotCountAsFurtherSeries(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	require.Empty(t, node.relayPoint("x", -60_000, 0, 1))
+	expectedBytes, _ := node.partitions.MeasureOwnerships()
+	require.Empty(t, node.relayPoint("y", -60_000, 15_000, 1))
+	usedBytes, _ := node.partitions.MeasureOwnerships()
+	require.Equal(t, expectedBytes, usedBytes)
+}
+
 func TestPodWithAnotherStartDoesNotTakeOverOnSchedule(t *testing.T) {
 	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
 	for round := range int64(5) {

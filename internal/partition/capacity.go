@@ -35,7 +35,7 @@ func (s *Set) getWindowShareBytes() int64 {
 	return s.config.Memory.GetLimit() / 100 * windowSharePercent
 }
 
-// MeasureOwnerships returns the memory of those of the lateness window in all replicas, and their share of the budget.
+// MeasureOwnerships returns the memory of one for each OTLP series of the lateness window in all replicas, and their share of the budget.
 func (s *Set) MeasureOwnerships() (usedBytes, shareBytes int64) {
 	return s.ownershipBytes.Load(), s.getWindowShareBytes()
 }

@@ -51,13 +51,11 @@ const (
 type ownershipPage [ownershipPageLength]ownership
 
 func (t *instrumentTable) getSizeBytes() int {
-	return t.getWindowBytes() + (len(t.restored)+t.history.count)*changedSeriesBytes
+	return t.getPageBytes() + (len(t.changed)+len(t.restored)+t.history.count)*changedSeriesBytes
 }
 
-// getWindowBytes returns the part of getSizeBytes that the watermark frees.
-func (t *instrumentTable) getWindowBytes() int {
-	return t.pages.CountPages()*ownershipPageBytes + len(t.changed)*changedSeriesBytes
-}
+// getPageBytes returns the part of getSizeBytes that depends only on the number of series in the lateness window.
+func (t *instrumentTable) getPageBytes() int { return t.pages.CountPages() * ownershipPageBytes }
 
 // getOwnerships returns elements that can be changed in place.
 func (t *instrumentTable) getOwnerships(id store.SeriesID) []ownership {

@@ -79,17 +79,19 @@ type streamKey struct {
 // takes the series over. isReturning is set if its stream has an earlier ownership.
 func (c *streamCheck) continuesStream(index int, owner *ownership, isReturning bool) bool {
 	id, timestamp := c.write.references[index], c.write.timestamps[index]
-	if c.samples == nil || owner.fingerprint&hadCollision != 0 || !owner.hasStart(c.write.mergeTags[index], timestamp) {
+	// The pods of one replica overlap in a rollout, so their collision does not outlast the owner.
+	differsInPod := c.write.getSender(index) != 0 && (c.write.mergeTags[index].getHash()-uint32(owner.fingerprint))%(1<<PodHashShift) == 0
+	if c.samples == nil || owner.fingerprint&hadCollision != 0 && !differsInPod || !owner.hasStart(c.write.mergeTags[index], timestamp) {
 		return false
 	}
 	found, isKnown := findSchedule(c.samples, id, owner)
 	isOverdue := !found.isAssumed && found.isDistant(timestamp)
 	// Two streams that are half an interval apart have one schedule together, and must not alternate.
-	isDue := isKnown && owner.fingerprint&hasCollision == 0 && (!isReturning || owner.minTime < owner.maxTime) && found.includes(timestamp)
+	hasCollided := owner.fingerprint&(hasCollision|hadCollision) != 0
+	isDue := isKnown && !hasCollided && (!isReturning || owner.minTime < owner.maxTime) && found.includes(timestamp)
 	// The replacement of a scraping replica has another schedule, and its samples have no start that could show it.
 	_, hasStart := owner.getStart()
-	isReplacement := c.write.getSender(index) != 0 && (c.write.mergeTags[index].getHash()-uint32(owner.fingerprint))%(1<<PodHashShift) == 0 &&
-		!hasStart && !isReturning && !found.isAssumed && owner.fingerprint&hasCollision == 0
+	isReplacement := differsInPod && !hasStart && !isReturning && !found.isAssumed && !hasCollided
 	return (isDue || isOverdue || isReplacement) && c.findNewestTime(streamKey{id, c.write.getSender(index), uint32(owner.fingerprint)}) < timestamp
 }
 
