@@ -36,5 +36,4 @@ These have no fix either, but a system with other formats could have one.
 | A resend of deltas that 7a90b46 moved within a millisecond gets `sample-conflict` after the lateness window (`TestExpiredResendOfMovedLegacyDeltasIsRefused`) | The registry that moved them has expired, so the three end together again, and the node refuses two. They are saved. Comparing values instead would drop new ones |
 | At the label switch, a named stream's markers end an unnamed one that has taken its old labels (`TestNamedStreamEndsAnUnnamedOneAtTheLabelSwitch`) | The markers are stateless on purpose; see [OTLP labels](otlp-labels.md). No fix was tried |
 | A pair's marker that follows later values of its sender stands for one scrape (`TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape`), and one from before version 3 is never retracted (`TestMarkerFromBeforeClusterVersion3IsNotRetracted`) | Deduplicated values are not kept, and [two other guesses failed](bugs/outage-lets-one-replica-end-series.md#which-values-retract) |
-| A node that stops loses the metadata that it has kept during an outage of partition 0 (`TestMetadataThatAStoppedNodeHasKeptIsLost`) | It needs a file on each node, or a 503 for samples of healthy partitions. No fix was tried |
 | A pair with an interval of over 26 s saves its first scrape twice (`TestPairWithALongIntervalSavesItsFirstScrapeTwice`) | The interval is unknown until a second sample. The other replica's value could be held until then. No fix was tried |

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -128,7 +129,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		t.Cleanup(node.stop)
 		node.service = New(Config{
 			View: testView{node}, Transport: node.transport, Host: node, Partitions: node.partitions,
-			Limits: options.limits, Logger: options.logger, Documents: &c.documents,
+			Limits: options.limits, Logger: options.logger, Documents: &c.documents, PendingMetadataPath: filepath.Join(t.TempDir(), "pending-metadata"),
 			Now: func() time.Time { return time.UnixMilli(testNow) },
 		})
 		admitArrival := node.service.admitArrival

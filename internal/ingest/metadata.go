@@ -120,7 +120,7 @@ func (r *request) saveMetadata(ctx context.Context) error {
 	generations := s.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
 	for entries := r.batch.Metadata; len(entries) > 0; {
 		unsaved, hashes, rest := s.metadataCache.selectUnsaved(r.batch.GetTenant(), entries, generations, r.cluster.RecoveryGeneration)
-		if entries = rest; len(unsaved) == 0 || hasSamples && !s.pendingMetadata.isEmpty() && s.pendingMetadata.addEntries(unsaved) {
+		if entries = rest; len(unsaved) == 0 || hasSamples && !s.pendingMetadata.isEmpty() && s.pendingMetadata.storeEntries(ctx, unsaved) {
 			continue
 		}
 		switch err := r.deliverMetadata(ctx, unsaved, timeout); {
@@ -130,7 +130,7 @@ func (r *request) saveMetadata(ctx context.Context) error {
 			if r.batch.Refusals.Add(batch.MetadataLimit, len(unsaved)) {
 				r.batch.Refusals.SetExample(batch.MetadataLimit, "%v", err)
 			}
-		case !hasSamples || ctx.Err() != nil || !s.pendingMetadata.addEntries(unsaved):
+		case !hasSamples || ctx.Err() != nil || !s.pendingMetadata.storeEntries(ctx, unsaved):
 			return err
 		}
 	}

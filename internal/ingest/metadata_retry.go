@@ -13,7 +13,7 @@ import (
 )
 
 // One partition has all metadata. While it is unavailable, the samples of the others must not wait
-// for it, so the metadata that accompanies them stays in the memory of the node until it can be saved.
+// for it, so the metadata that accompanies them stays in the memory and in a file of the node until it can be saved.
 
 const (
 	maxPendingMetadataBytes = 8 << 20
@@ -25,12 +25,22 @@ type pendingMetadata struct {
 	mutex     sync.Mutex
 	entries   map[partition.MetricMetadata]bool
 	sizeBytes int
+	// changeCount counts the changes of entries, and writtenChangeCount those that the file has.
+	changeCount, writtenChangeCount uint64
+
+	path     string
+	fileLock chan struct{}
 }
 
 func (p *pendingMetadata) isEmpty() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.entries) == 0
+}
+
+// storeEntries reports whether all of them outlast a restart.
+func (p *pendingMetadata) storeEntries(ctx context.Context, entries []partition.MetricMetadata) (areStored bool) {
+	return p.addEntries(entries) && p.syncFile(ctx) == nil
 }
 
 // addEntries reports whether all of them fit.
@@ -47,6 +57,7 @@ func (p *pendingMetadata) addEntries(entries []partition.MetricMetadata) (areAdd
 			return false
 		}
 		p.entries[entry], p.sizeBytes = true, p.sizeBytes+entry.GetSize()
+		p.changeCount++
 	}
 	return true
 }
@@ -68,6 +79,7 @@ func (p *pendingMetadata) removeEntries(entries []partition.MetricMetadata) {
 	for _, entry := range entries {
 		delete(p.entries, entry)
 		p.sizeBytes -= entry.GetSize()
+		p.changeCount++
 	}
 	if len(p.entries) == 0 {
 		p.entries = nil // A map does not shrink.
@@ -81,7 +93,8 @@ func (s *Service) RetryMetadata(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			_ = s.savePendingMetadata(ctx) // The next tick tries again.
+			_ = s.savePendingMetadata(ctx) // The next tick tries both again.
+			_ = s.pendingMetadata.syncFile(ctx)
 		case <-ctx.Done():
 			return
 		}

@@ -93,19 +93,3 @@ func TestMetadataOverTheShareOfAllTenantsIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, families, len(restored), "a restore is exempt")
 }
-
-// This is an expected failure: the correct result has the family.
-func TestMetadataThatAStoppedNodeHasKeptIsLost(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2})
-	node, instance := cluster.nodes[0], 0
-	for cluster.layout.PartitionOfInstance(fmt.Append(nil, instance)) == partition.MetadataPartition {
-		instance++
-	}
-	node.stalledGroup.Store(uint32(replica.PartitionGroup(partition.MetadataPartition)))
-	requireReply(t, sendRequest(node.service.ServeTextImport, fmt.Appendf(nil, "# HELP m Help.\nm{instance=\"%d\"} 1\n", instance)), http.StatusNoContent, 1, 0)
-	node.stalledGroup.Store(0)
-	node.service.pendingMetadata.removeEntries(node.service.pendingMetadata.listEntriesByTenant()[tenant.Anonymous]) // A restart empties the memory.
-	families, err := node.service.ReadMetadata(t.Context(), "")
-	require.NoError(t, err)
-	require.Empty(t, families)
-}

@@ -78,6 +78,8 @@ type Config struct {
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 
+	// PendingMetadataPath, optional, is the file for the acknowledged metadata that is not saved yet.
+	PendingMetadataPath string
 	// Tenants is optional.
 	Tenants Tenants
 	// Documents is optional if the Map has a FoundingVersion.
@@ -159,6 +161,9 @@ func New(config Config) *Service {
 	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.roundClock.Read(time.Now())) }
 	s.callWrite = func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error) {
 		return s.callPeer(ctx, peer, writeMethod, request)
+	}
+	if err := s.pendingMetadata.openFile(config.PendingMetadataPath); err != nil {
+		config.Logger.Warn("Cannot read the metric metadata that arrived during an outage", "path", config.PendingMetadataPath, "err", err)
 	}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)

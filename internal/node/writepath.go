@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 
 	"panedb/internal/api"
 	"panedb/internal/ingest"
@@ -24,6 +25,8 @@ func (n *Node) startWritePath() {
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
 		GetReplicaDeltas: n.coordinator.GetReplicaDeltas,
 		GetClockSpread:   n.coordinator.GetClockSpread,
+
+		PendingMetadataPath: filepath.Join(n.config.DataDirectory, "pending-metadata"),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	go n.ingest.ScheduleSwitches(ctx)
