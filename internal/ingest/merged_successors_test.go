@@ -267,3 +267,24 @@ func TestReplicaRuleMergesNoPodsWithOneInstance(t *testing.T) {
 		}
 	}
 }
+
+// This is an expected failure: the correct result has only the values of x.
+func TestSecondPodWithoutStartTimesTakesASeriesOver(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for round := range int64(6) {
+		require.Equal(t, round <= 3, cluster.nodes[0].relayPoint("x", -testNow, round*10_000, 0) == "", round)
+		if round >= 3 {
+			require.Empty(t, cluster.nodes[0].relayPoint("y", -testNow, round*10_000+4000, 1), round)
+		}
+	}
+	require.Equal(t, []float64{0, 0, 0, 0, 1, 1, 1}, cluster.listValues("orders"))
+}
+
+// This is an expected failure: the correct result has all six values.
+func TestGatewaysOfOneReplicaThatForwardInTurnsCollide(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for round := range int64(6) {
+		require.Equal(t, round%2 == 0, cluster.nodes[0].relayPoint(fmt.Sprint(round%2), -60_000, round*10_000, float64(round)) == "", round)
+	}
+	require.Equal(t, []float64{0, 2, 4}, cluster.listValues("orders"))
+}

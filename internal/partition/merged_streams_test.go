@@ -41,20 +41,35 @@ func TestStreamOfASenderSurvivesARestartAndExpires(t *testing.T) {
 	require.Zero(t, p.local.set.instrumentMemory.GetUsedBytes())
 }
 
+// sendStreamSample is sendMergedSample with the rules of topology.ClusterVersion8.
+func (p *pairTest) sendStreamSample(sender SenderID, offset int64, hash uint32) *WriteResult {
+	samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
+	samples.Senders, samples.MergeTags, samples.MergesStreams = []SenderID{sender}, []MergeTag{NewMergeTag(hash, 60_000)}, true
+	result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+	return cmp.Or(result, new(WriteResult))
+}
+
 func TestSeriesHasOwnershipsOfABoundedNumberOfSenders(t *testing.T) {
 	p := newVersion8PairTest(t)
-	sendSample := func(sender SenderID, offset int64, hash uint32) *WriteResult {
-		samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
-		samples.Senders, samples.MergeTags, samples.MergesStreams = []SenderID{sender}, []MergeTag{NewMergeTag(hash, 60_000)}, true
-		result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
-		return cmp.Or(result, new(WriteResult))
-	}
 	for sender := range SenderID(100) {
-		require.Empty(t, sendSample(1+sender, 0, 7).Refused)
+		require.Empty(t, p.sendStreamSample(1+sender, 0, 7).Refused)
 		if sender%30 == 5 {
 			p.restart()
 		}
 	}
 	require.EqualValues(t, maxStreamSenders*ownershipPageBytes, p.local.set.instrumentMemory.GetUsedBytes())
-	require.Equal(t, 1, sendSample(1, 1000, 8).Collision.Total)
+	require.Equal(t, 1, p.sendStreamSample(1, 1000, 8).Collision.Total)
+}
+
+// This is an expected failure: the correct result has the collision after any number of replaced senders.
+func TestStreamsOfASenderBeyondTheBoundMerge(t *testing.T) {
+	for replacedCount, expectedCount := range map[SenderID]int{maxStreamSenders - 1: 1, maxStreamSenders: 0} {
+		p := newVersion8PairTest(t)
+		for sender := range replacedCount + 1 {
+			for scrape := range int64(4) {
+				require.Empty(t, p.sendStreamSample(1+sender, int64(sender)*40_000+scrape*10_000, 7).Refused)
+			}
+		}
+		require.Equal(t, expectedCount, p.sendStreamSample(1+replacedCount, int64(replacedCount)*40_000+35_000, 8).Collision.Total)
+	}
 }
