@@ -35,5 +35,5 @@ These have no fix either, but a system with other formats could have one.
 | Rule markers of another cluster from before version 6 are read as the cluster's own (`TestStoredMarkerOfAnotherClusterHidesPoints`) | They are stored with the labels of its own, and no sample records its writer |
 | A resend of deltas that 7a90b46 moved within a millisecond gets `sample-conflict` after the lateness window (`TestExpiredResendOfMovedLegacyDeltasIsRefused`) | The registry that moved them has expired, so the three end together again, and the node refuses two. They are saved. Comparing values instead would drop new ones |
 | At the label switch, a named stream's markers end an unnamed one that has taken its old labels (`TestNamedStreamEndsAnUnnamedOneAtTheLabelSwitch`) | The markers are stateless on purpose; see [OTLP labels](otlp-labels.md). No fix was tried |
-| A pair's marker that follows later values of its sender stands for one scrape (`TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape`), and one from before version 3 is never retracted (`TestMarkerFromBeforeClusterVersion3IsNotRetracted`) | Deduplicated values are not kept, and [two other guesses failed](bugs/outage-lets-one-replica-end-series.md#which-values-retract) |
-| A pair with an interval of over 26 s saves its first scrape twice (`TestPairWithALongIntervalSavesItsFirstScrapeTwice`) | The interval is unknown until a second sample. The other replica's value could be held until then. No fix was tried |
+| A pair's marker that follows later values of its sender stands for one scrape (`TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape`), and one from before version 3 is never retracted (`TestMarkerFromBeforeClusterVersion3IsNotRetracted`) | Deduplicated values are not kept, and [two other guesses failed, and a record of gaps is incomplete](bugs/outage-lets-one-replica-end-series.md#which-values-retract) |
+| A pair with an interval of over 26 s saves its first scrape twice (`TestPairWithALongIntervalSavesItsFirstScrapeTwice`) | The interval is unknown until a second sample. [Holding the other replica's value failed](bugs/first-scrape-of-a-slow-pair-is-saved-twice.md), and intervals over 66 s have no fix |

@@ -23,6 +23,15 @@ Each page of 128 series now lists the pauses of the lateness window: sender, mar
 
 Deduplicated values are not kept. So a marker that arrives after later values of its own sender is taken for a pause of one scrape, and is saved if the others had paused too. Taking it to last until the sender's newest value failed 3 of 60 seeds of `TestOnlyPausesOfBothSendersSurviveABacklogInAnyOrder`, and an interval plus 6 s failed 2. The first version fails 25; this one passed 1,500.
 
+Two later attempts recorded the gaps in each sender's values, for `TestMarkerAfterLaterValuesOfItsSenderStandsForOneScrape`:
+
+| Attempt | Result |
+|---|---|
+| A gap of over 1.5 intervals is a pause at once | The bug stayed, and refuted markers did too: in 3 of the 60 seeds, and in `TestBacklogOfAStalledSenderRetractsTheMarkersThatItRefutes` |
+| A gap is only recorded, and split by a value within it. A late marker lasts until the end of its gap, and saves the other sender's markers in it again | That test gave the correct result, and the other tests of pairs passed |
+
+The second was a prototype for two senders, and was not kept. Its gaps had no bound, no expiry and no place in a checkpoint, so a replica that restarted would save other markers than the rest. It also missed the values that repeat a `Transition`. Completing it takes a manifest section, a share of memory and a new cluster version. So this bug can be fixed, and is not.
+
 Backups lack the list, so a restored marker is never retracted. Nor is one from before cluster version 3.
 
 ### Many targets
