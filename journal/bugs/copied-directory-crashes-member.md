@@ -24,6 +24,6 @@
 
 **Failed.** Dropping them only if the present address is the registered one. The original announces its own address as it resumes, so it still panicked in 3 of 5 runs.
 
-**Left.** Two copies that each reach only some of the peers, and a copy that stalls just as the other one writes.
+**Left.** Two copies that each reach only some of the peers, and a copy that stops or stalls after it has acknowledged entries, while the other one returns. `TestOriginalPanicsAfterItsCopyHasAcknowledgedEntries` is an expected failure for the second case: the original of a cut-off node ends with `tocommit is out of range`, 10 runs of 10. No further fix was tried.
 
 **Test.** `TestCopyOfANodeIsIgnoredWhileThatRuns`. **Cost.** A node that moves within 6 ticks of its last frame is heard that much later.
