@@ -122,36 +122,61 @@ func TestImmediateCallDoesNotEndAnUnconfirmedDeletion(t *testing.T) {
 }
 
 // A cluster with its own samples cannot tell a repetition from the first call for those, so it takes no result.
+// The cases with isUsed and without isExpired are expected failures: see docs/known-issues.md.
 func TestRepetitionAfterARestoreIsNoNewDeletion(t *testing.T) {
-	for name, test := range map[string]struct{ isApplied, isExpired, isUsed, isJoined bool }{
-		"new cluster":                    {isApplied: true, isJoined: true},
-		"expired result":                 {isApplied: true, isExpired: true},
-		"used cluster":                   {isApplied: true, isUsed: true},
-		"used cluster, pending deletion": {isUsed: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, "groups: []"))
-			source.WriteSteps(0, 8)
-			require.False(t, source.commitDeletion("load"))
-			if test.isApplied {
-				source.writeUntilApplied()
-			}
-			published, state, err := source.OpenBackup(t.Context())
-			require.NoError(t, err)
-			if target.Clock.Store(published.Watermark); test.isExpired {
-				target.Clock.Add(resultLifetime)
-			} else if test.isUsed {
-				target.Publish(published.Watermark)
-			}
-			_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state})
-			require.NoError(t, err)
+	type testCase struct{ isApplied, isExpired, isUsed, isJoined bool }
+	run := func(t *testing.T, test testCase, isImmediate, isRestoreRepeated bool) {
+		source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, "groups: []"))
+		source.WriteSteps(0, 8)
+		require.False(t, source.commitDeletion("load"))
+		if test.isApplied {
+			source.writeUntilApplied()
+		}
+		published, state, err := source.OpenBackup(t.Context())
+		require.NoError(t, err)
+		if target.Clock.Store(published.Watermark); test.isUsed {
 			target.Publish(published.Watermark)
-			set := labels.FromStrings("__name__", "load", "instance", "sender")
-			target.SendSample(set, published.Watermark, 1)
-			for _, isKept := range []bool{test.isJoined, false} { // The second call follows a 204.
-				require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, true))
-				require.Equal(t, isKept, target.HasSample(set, published.Watermark))
+		}
+		if test.isExpired {
+			target.Clock.Add(resultLifetime)
+		}
+		restore := Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state}
+		_, err = target.BeginRestore(t.Context(), restore)
+		require.NoError(t, err)
+		target.Publish(published.Watermark)
+		set := labels.FromStrings("__name__", "load", "instance", "sender")
+		target.SendSample(set, published.Watermark, 1)
+		for _, isKept := range []bool{test.isJoined, false} { // The second call follows a 204, which a further run of the restore does not undo.
+			if isRestoreRepeated {
+				_, err = target.BeginRestore(t.Context(), restore)
+				require.NoError(t, err)
 			}
-		})
+			if !isImmediate && !isKept && !test.isUsed { // A new deletion waits for the points of the restored rule.
+				require.False(t, target.commitDeletion("load"))
+				if test.isExpired { // The lease of the restore has begun at the later clock.
+					first := (target.Epoch().Watermark - startTime) / pane
+					target.WriteSteps(first+1, first+resultLifetime/pane)
+				}
+				target.writeUntilApplied()
+			}
+			require.NoError(t, target.tryDeletion("load", math.MinInt64, math.MaxInt64, isImmediate))
+			require.Equal(t, isKept, target.HasSample(set, published.Watermark))
+		}
+	}
+	for name, test := range map[string]testCase{
+		"new cluster":                            {isApplied: true, isJoined: true},
+		"expired result":                         {isApplied: true, isExpired: true},
+		"used cluster":                           {isApplied: true, isUsed: true},
+		"used cluster, pending deletion":         {isUsed: true},
+		"used cluster, expired result":           {isApplied: true, isUsed: true, isExpired: true},
+		"used cluster, expired pending deletion": {isUsed: true, isExpired: true},
+	} {
+		for _, isImmediate := range []bool{false, true} {
+			for _, isRestoreRepeated := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, immediate: %t, repeated restore: %t", name, isImmediate, isRestoreRepeated), func(t *testing.T) {
+					run(t, test, isImmediate, isRestoreRepeated)
+				})
+			}
+		}
 	}
 }
