@@ -21,8 +21,14 @@ If a machine is replaced and provisioned again, it has exactly the files and fla
 
 A peer that cannot write its record, or whose key is in its data directory, has no evidence, so founding then needs `panedb init`. That includes both shipped deployments: a secret of Kubernetes and `/etc` under `ProtectSystem=strict` are read-only. They do not run the command by themselves, since a step that is part of the provisioning is repeated with it. `panedb cluster` needs no step.
 
-**Left:** all initial peers lose their data and a writable key directory together, and are provisioned again while no other member reaches them. By the argument above, only the first two options cover that. The record is also missed if a peer returns with another advertised address. `TestFoundersThatLoseTheirRecordsTooFoundASecondCluster` is an expected failure for the first case.
+**Left:** all initial peers lose their data and a writable key directory together, and are provisioned again while no other member reaches them. By the argument above, only the first two options cover that. `TestFoundersThatLoseTheirRecordsTooFoundASecondCluster` is the expected failure.
 
 **Tests:** `TestWipedFoundersWaitForTheirUnlistedMembers`, `TestFounderWithoutAMemberRecordNeedsInit`. The manifests' new step has not run on Kubernetes.
 
 **Cost:** one command at the first start of a cluster whose key directory is read-only. A new file format, and a field in the probe's reply that earlier releases ignore.
+
+## Other addresses
+
+The record is named after the peer address, so peers that returned empty at other addresses missed it (from a model's reading). It now holds the path of the data directory too. A founder that finds another record with its path and with unlisted members waits for `--join` or `panedb init`. It does not join those members by itself: machines can share a key directory and a path, and so a new cluster could join an unrelated one.
+
+**Test:** `TestWipedFoundersAtOtherAddressesNeedInitOnlyIfTheirClusterHadGrown`. **Cost:** that command, for a new cluster with the key directory and the data path of a grown one.

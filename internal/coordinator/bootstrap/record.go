@@ -22,6 +22,10 @@ import (
 type memberRecord struct {
 	// UnlistedMembers holds the peer addresses of the members that are not in Config.InitialPeers.
 	UnlistedMembers []string `json:",omitempty"`
+	// Directory is the absolute path of the node's data directory. Earlier releases omit it.
+	Directory string `json:",omitempty"`
+	// FormerAddress is that of another record with this Directory and with UnlistedMembers. It is only in a probeReply.
+	FormerAddress string `json:",omitempty"`
 	// Error is why the node has no record. It is only in a probeReply.
 	Error string `json:",omitempty"`
 }
@@ -35,8 +39,8 @@ func (b *Bootstrapper) getRecordPath() string {
 	return filepath.Join(b.config.RecordDirectory, url.QueryEscape(b.config.Registration.PeerAddress))
 }
 
-func (b *Bootstrapper) readRecord() (memberRecord, error) {
-	data, err := os.ReadFile(b.getRecordPath())
+func readRecord(path string) (memberRecord, error) {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return memberRecord{}, nil
 	} else if err != nil {
@@ -45,12 +49,17 @@ func (b *Bootstrapper) readRecord() (memberRecord, error) {
 	return metadata.Decode[memberRecord](data)
 }
 
+// newRecord has no Directory if the working directory is unknown, which fails writeRecord.
+func (b *Bootstrapper) newRecord(unlistedMembers []string) memberRecord {
+	directory, _ := filepath.Abs(b.config.Directory)
+	return memberRecord{UnlistedMembers: unlistedMembers, Directory: directory}
+}
+
 func (b *Bootstrapper) writeRecord(record memberRecord) error {
-	dataDirectory, err := filepath.Abs(b.config.Directory)
-	if err != nil {
-		return err
+	if record.Directory == "" {
+		return fmt.Errorf("the absolute path of %s is unknown", b.config.Directory)
 	}
-	if relative, err := filepath.Rel(dataDirectory, b.config.RecordDirectory); err == nil && filepath.IsLocal(relative) {
+	if relative, err := filepath.Rel(record.Directory, b.config.RecordDirectory); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("%s is in the data directory", b.config.RecordDirectory)
 	}
 	if err := disk.CreateDirectory(b.config.RecordDirectory); err != nil {
@@ -64,14 +73,30 @@ func (b *Bootstrapper) openRecord() memberRecord {
 	if !b.needsRecord() {
 		return memberRecord{}
 	}
-	record, err := b.readRecord()
+	saved, err := readRecord(b.getRecordPath())
+	record := b.newRecord(saved.UnlistedMembers)
 	if err == nil {
 		err = b.writeRecord(record)
 	}
 	if err != nil {
 		record.Error = err.Error()
+	} else if len(record.UnlistedMembers) == 0 {
+		record.FormerAddress = b.findFormerAddress(record.Directory)
 	}
 	return record
+}
+
+// findFormerAddress returns another peer address at which a node with this data directory has recorded unlisted members, or "".
+// Machines can share the key directory, so that node may be of an unrelated cluster, which this one must not join.
+func (b *Bootstrapper) findFormerAddress(directory string) string {
+	entries, _ := os.ReadDir(b.config.RecordDirectory) // It has just been written to.
+	for _, entry := range entries {
+		if record, _ := readRecord(filepath.Join(b.config.RecordDirectory, entry.Name())); record.Directory == directory && len(record.UnlistedMembers) > 0 {
+			address, _ := url.QueryUnescape(entry.Name()) // getRecordPath has escaped it.
+			return address
+		}
+	}
+	return ""
 }
 
 // RecordMembers updates the member record. It ignores a failure, since a read-only directory is valid; openRecord reports that.
@@ -85,8 +110,9 @@ func (b *Bootstrapper) RecordMembers(catalog *metadata.Catalog) {
 			unlisted = append(unlisted, member.PeerAddress)
 		}
 	}
-	if saved, err := b.readRecord(); err != nil || !slices.Equal(saved.UnlistedMembers, unlisted) {
-		_ = b.writeRecord(memberRecord{UnlistedMembers: unlisted})
+	record := b.newRecord(unlisted)
+	if saved, err := readRecord(b.getRecordPath()); err != nil || saved.Directory != record.Directory || !slices.Equal(saved.UnlistedMembers, unlisted) {
+		_ = b.writeRecord(record)
 	}
 }
 
@@ -97,6 +123,9 @@ func (b *Bootstrapper) surveyRecordedMembers(ctx context.Context, founders []pro
 		if addresses = append(addresses, founder.Record.UnlistedMembers...); founder.Record.Error != "" {
 			err = fmt.Errorf("%s cannot keep a record of its cluster beside --cluster-key-file (%s), so a first start equals the loss of all listed peers' disks; "+
 				"only if this cluster is new, run `panedb init` on one node", founder.address, founder.Record.Error)
+		} else if founder.Record.FormerAddress != "" {
+			err = fmt.Errorf("the data directory of %s belonged to a cluster with other members, at the peer address %s; "+
+				"add --join with one of those members or, only to found a new cluster, run `panedb init` on one node", founder.address, founder.Record.FormerAddress)
 		}
 	}
 	slices.Sort(addresses)

@@ -15,7 +15,9 @@ import (
 // newEmptyFounders starts two initial peers with empty data directories, and returns the one that is to found their cluster first.
 func newEmptyFounders(t *testing.T, configs []Config) (founders []*Bootstrapper) {
 	for _, config := range configs {
-		config.Directory, config.InitialPeers = t.TempDir(), []string{configs[0].Transport.Address(), configs[1].Transport.Address()}
+		require.NoError(t, os.RemoveAll(config.Directory))
+		require.NoError(t, os.Mkdir(config.Directory, 0o700))
+		config.InitialPeers = []string{configs[0].Transport.Address(), configs[1].Transport.Address()}
 		founder, err := New(config)
 		require.NoError(t, err)
 		founder.createdAt = time.Now().Add(-listeningTimeout)
@@ -53,6 +55,34 @@ func TestWipedFoundersWaitForTheirUnlistedMembers(t *testing.T) {
 		require.NoError(t, err)
 		_, _, err = newEmptyFounders(t, configs)[0].findCluster(t.Context(), false)
 		require.NoError(t, err, "no member has any data")
+	}
+}
+
+func TestWipedFoundersAtOtherAddressesNeedInitOnlyIfTheirClusterHadGrown(t *testing.T) {
+	for _, test := range []struct{ hasGrown, hasSameDirectory bool }{{true, true}, {true, false}, {false, true}} {
+		configs := newRecordingConfigs(t)
+		founders := newEmptyFounders(t, configs)
+		_, catalog, err := founders[0].findCluster(t.Context(), false)
+		require.NoError(t, err)
+		if test.hasGrown {
+			catalog.Nodes[3] = metadata.Node{ID: 3, State: metadata.Active, Registration: newConfig(t).Registration}
+		}
+		moved := newRecordingConfigs(t)
+		for index, founder := range founders {
+			founder.RecordMembers(catalog)
+			if moved[index].RecordDirectory = configs[index].RecordDirectory; test.hasSameDirectory {
+				moved[index].Directory = configs[index].Directory
+			}
+		}
+		for range 2 { // A restart does not end the wait.
+			if _, _, err = newEmptyFounders(t, moved)[0].findCluster(t.Context(), false); test.hasGrown && test.hasSameDirectory {
+				require.ErrorContains(t, err, "belonged to a cluster with other members")
+			} else {
+				require.NoError(t, err, "%+v", test)
+			}
+		}
+		_, _, err = newEmptyFounders(t, moved)[0].findCluster(t.Context(), true)
+		require.NoError(t, err, "`panedb init` founds a new cluster")
 	}
 }
 
