@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,6 +20,8 @@ type epochRecord struct {
 	Newest topology.Epoch
 	// MinNumber is the epoch number that metadata.Command.SkipAhead must have reached before this node coordinates.
 	MinNumber uint64
+	// MinAnswerWatermark is that of the last recoveryRequest that had one.
+	MinAnswerWatermark int64 `json:",omitempty"`
 }
 
 // epochFile is safe for concurrent use after load.
@@ -37,12 +40,15 @@ func (f *epochFile) load(directory string) {
 	}
 }
 
-// raise increases each field to at least that of minimum, in memory even if the write fails.
+// raise increases the epochs to at least those of minimum, and takes its MinAnswerWatermark unless that is 0, in memory even if the write fails.
 func (f *epochFile) raise(minimum epochRecord) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	previous := f.record.Get()
-	next := epochRecord{Newest: mergeEpochs(previous.Newest, minimum.Newest), MinNumber: max(previous.MinNumber, minimum.MinNumber)}
+	next := epochRecord{
+		Newest: mergeEpochs(previous.Newest, minimum.Newest), MinNumber: max(previous.MinNumber, minimum.MinNumber),
+		MinAnswerWatermark: cmp.Or(minimum.MinAnswerWatermark, previous.MinAnswerWatermark),
+	}
 	if next == previous {
 		return nil
 	}

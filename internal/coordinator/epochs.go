@@ -236,7 +236,9 @@ func (s *Service) waitFreshEpoch(ctx context.Context, term *leaderTerm, conditio
 	for {
 		state, stateChanged := s.state.Watch()
 		_, freshnessChanged := s.leadership.inheritedFreshness.Watch()
-		if s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
+		// The lost nodes of a forced recovery can have published a later epoch than the one before its gap.
+		precedesGap := state.Opened.Number >= state.Published.Number+metadata.SkippedVersions
+		if !precedesGap && s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
 			return state.Published, nil
 		}
 		select {

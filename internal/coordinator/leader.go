@@ -107,9 +107,12 @@ func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	defer cancel()
 	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
 	if err == nil && s.mustSkipAhead() {
-		return s.propose(ctx, s.newSkipAhead())
+		err = s.propose(ctx, s.newSkipAhead())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.publishMinAnswerWatermark(ctx)
 }
 
 // runDriver returns when the term ends. openedNumber is that of the open epoch from which driver starts.

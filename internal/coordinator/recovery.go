@@ -23,6 +23,8 @@ type recoveryRequest struct {
 	Confirm   bool
 	// Epoch has the highest number and watermark that any of Surviving knows.
 	Epoch topology.Epoch
+	// MinAnswerWatermark, unless it is 0, is the highest watermark that Lost can have published without a survivor.
+	MinAnswerWatermark int64 `json:",omitempty"`
 	// Announcement, if Confirm is set, offers the newest catalog of any of Surviving.
 	Announcement announcement
 }
@@ -54,6 +56,9 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 	request.Announcement = s.newAnnouncement(map[topology.NodeID]announcedAddress{})
 	for _, reply := range replies {
 		request.Epoch = mergeEpochs(request.Epoch, reply.Epoch)
+	}
+	if membership.HasMetadataMajority(catalog, nodes, replies) {
+		request.MinAnswerWatermark = s.GetClusterTime().UnixMilli() / topology.PaneWidth * topology.PaneWidth
 	}
 	// The survivors are known to run, and may first have to fetch the catalog, so inspectionTimeout is too short.
 	confirmed := listOwnReplies(callNodesWithTimeout[membership.Survey](ctx, s, request.Surviving, recoverMethod, request, coordinatorTimeout))
@@ -109,7 +114,7 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 		return membership.Survey{}, err
 	}
 	catalog := s.getCatalog()
-	if err := s.epochFile.raise(epochRecord{Newest: request.Epoch}); err != nil {
+	if err := s.epochFile.raise(epochRecord{Newest: request.Epoch, MinAnswerWatermark: request.MinAnswerWatermark}); err != nil {
 		return membership.Survey{}, err
 	}
 	reply := membership.Survey{Node: s.identity.Node, CatalogVersion: catalog.Version, Epoch: s.getNewestEpoch()}

@@ -103,6 +103,9 @@ func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, publish
 	status.TakesWrites = !slices.ContainsFunc(status.Partitions, func(partition GroupStatus) bool { return !partition.TakesWrites })
 	status.AnswersQueries = status.TakesWrites && health.ServesEpoch
 	status.Problems = listProblems(status, health)
+	if bound := getMinAnswerWatermark(catalog, health.Clock); status.AnswersQueries && published.Watermark < bound {
+		status.AnswersQueries, status.Problems = false, append(status.Problems, describeMinAnswerWatermark(published.Watermark, bound))
+	}
 	switch {
 	case !status.AnswersQueries:
 		status.Health = "unavailable"

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"panedb/internal/api"
+	"panedb/internal/coordinator"
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/summary"
@@ -46,7 +47,7 @@ func (n *Node) startReadPath() error {
 	sources := n.rules.GetSources(tenant.Anonymous)
 	n.engine = query.NewEngine(query.Config{
 		Tenant:            tenant.Anonymous,
-		Epochs:            n.coordinator,
+		Epochs:            coordinator.AnswerEpochs{Service: n.coordinator},
 		GetClusterTime:    n.coordinator.GetClusterTime,
 		GetClusterVersion: func() topology.ClusterVersion { return n.coordinator.Map().ClusterVersion },
 		IsHistoryEnding:   n.coordinator.IsHistoryEnding,

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A model's independent test stopped one of three nodes for 60 s, and then lost the other two. After the forced removal, the first answer had a watermark 75 s below an earlier one. The survivor's state is the same whether the others served meanwhile or died with it. Moving the watermark to the clock would refuse the backlog of the second case, and answering nothing until it is there would stop queries for a whole catch-up. No fix was tried; the command now names this risk.
+**Left.** No survivor may have seen the newest watermark. That has [its own entry](stale-survivor-lowers-the-watermark.md).

@@ -13,7 +13,7 @@ import (
 	"panedb/test/harness"
 )
 
-// Node 1 is down while the others move the watermark, and is then the only survivor.
+// Node 1 is down while the others move the watermark, and is then the only survivor. The cluster has only loaded history.
 func TestForcedRecoveryOfAStaleSurvivorLowersTheWatermark(t *testing.T) {
 	t.Parallel()
 	cluster, start := harness.StartCluster(t, 3, map[string]any{"partitions": 1}), time.Now().Truncate(time.Minute).Add(-12*time.Hour).UnixMilli()

@@ -69,6 +69,12 @@ func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]Survey)
 	return groups
 }
 
+// HasMetadataMajority reports whether the lost nodes can have committed to the metadata group without any survivor.
+func HasMetadataMajority(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]Survey) bool {
+	voters := mergeReplies(catalog, replies)[replica.MetadataGroup].Voters
+	return HasMajorityWithout(voters, ListSurvivors(voters, lost))
+}
+
 // AssessRecovery states what removing the lost nodes may lose, or why it cannot be done.
 func AssessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]Survey) (Recovery, error) {
 	recovery := Recovery{Groups: []string{}, Risks: []string{}}
@@ -93,8 +99,12 @@ func AssessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies m
 		}
 		switch {
 		case id == replica.MetadataGroup:
-			recovery.Risks = append(recovery.Risks, "the metadata group may lose its last changes to the membership, the placement plan, the rules and the runtime configuration, "+
-				"so a revoked token can return: reload the current --runtime-config afterwards; epoch numbers jump ahead, and the watermark continues from the newest that a survivor has seen")
+			risk := "the metadata group may lose its last changes to the membership, the placement plan, the rules and the runtime configuration, " +
+				"so a revoked token can return: reload the current --runtime-config afterwards; epoch numbers jump ahead, and the watermark continues from the newest that a survivor has seen"
+			if HasMetadataMajority(catalog, lost, replies) {
+				risk += "; the lost nodes may have answered at a later one, so queries get 503 until it has followed the senders to the present time, unless the cluster has only loaded history"
+			}
+			recovery.Risks = append(recovery.Risks, risk)
 		case hasMajority:
 			restarted = append(restarted, index-1)
 		default:

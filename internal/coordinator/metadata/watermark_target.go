@@ -16,6 +16,10 @@ const (
 	MinWatermarkKey = "min-watermark"
 )
 
+// MinAnswerWatermarkKey names the document with the highest watermark that nodes can have published before their
+// forced removal, in decimal Unix milliseconds. No query is answered at a lower one. Earlier releases ignore it.
+const MinAnswerWatermarkKey = "min-answer-watermark"
+
 // ParseTimeDocument returns 0 for an absent document.
 func ParseTimeDocument(value []byte) int64 {
 	if len(value) == 0 {
