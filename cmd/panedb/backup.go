@@ -55,7 +55,7 @@ func (o targetOptions) getOptions() backup.TargetOptions {
 type backupCommand struct {
 	Target targetOptions `embed:""`
 	Keep   uint16        `xor:"keep" placeholder:"N" help:"Afterwards delete all but the newest N backups of this cluster, and the data that only those had. Default: delete none."`
-	Verify bool          `xor:"verify" help:"Also read the data that the target has already, and replace what is damaged."`
+	Verify bool          `xor:"verify" help:"Read all data that the backup reuses, also in S3 objects that have not changed, and replace what is damaged."`
 	List   bool          `xor:"keep,verify" help:"Print the backups of the target, and contact no cluster."`
 	Client clientOptions `embed:""`
 }

@@ -47,7 +47,7 @@ type CreateOptions struct {
 	TargetOptions
 	// KeepCount, unless it is 0, is the number of the cluster's backups that the target keeps.
 	KeepCount int
-	// VerifiesChunks reads the chunks that the target has already, and replaces the damaged ones.
+	// VerifiesChunks reads every chunk that the backup reuses, also those with a known fingerprint.
 	VerifiesChunks bool
 }
 
@@ -56,9 +56,13 @@ type createRun struct {
 	*targetSession
 	verifiesChunks bool
 	lock           *repository.Lock
-	// storedChunks is what the target had at the start of the attempt, and sentChunks holds the key of each later or verified one.
+	// storedChunks is what the target had at the start of the attempt.
 	storedChunks repository.ChunkSet
-	sentChunks   sync.Map
+	// intactChunks holds, by its key, the fingerprint of each chunk that the run has reused, and 0 for each that it has uploaded.
+	intactChunks sync.Map
+	// knownFingerprints holds those of the previous backups.
+	knownFingerprints map[uint64]bool
+	scrub             scrubSelection
 	// knownFiles holds the files of the previous backups by their ContentID, and previousNodes the cluster's uploaders.
 	knownFiles    map[string]repository.File
 	previousNodes []topology.NodeID
@@ -112,12 +116,12 @@ func Create(ctx context.Context, client api.Client, options CreateOptions, progr
 // freeSpace reports whether it has deleted chunks that no backup has, which a full target needs before the pruning that follows a backup.
 func (r *createRun) freeSpace(ctx context.Context) bool {
 	r.progress.StartStage("pruning", 1)
-	var sentKeys []string
-	for key := range r.sentChunks.Range {
-		sentKeys = append(sentKeys, key.(string))
+	var intactKeys []string
+	for key := range r.intactChunks.Range {
+		intactKeys = append(intactKeys, key.(string))
 	}
-	r.sentChunks.Clear()                               // Another pruning can delete them before the next lock.
-	result, _ := r.repository.FreeSpace(ctx, sentKeys) // The error of the backup is the one to report.
+	r.intactChunks.Clear()                               // Another pruning can delete them before the next lock.
+	result, _ := r.repository.FreeSpace(ctx, intactKeys) // The error of the backup is the one to report.
 	return result.ChunkBytes > 0
 }
 
@@ -137,6 +141,9 @@ func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest
 			if manifest.CreatedAt, manifest.HasPartialDeletion = epoch.Clock, r.hasOverlap; r.hasOverlap {
 				warning = strings.TrimSuffix(partialDeletionWarning+"; "+warning, "; ")
 			}
+			if err := r.setFingerprints(lock.Context, manifest); err != nil {
+				return nil, "", err
+			}
 			return manifest, warning, r.repository.CommitBackup(lock, manifest)
 		}
 		failure, isNodeFailure := errors.AsType[*nodeError](err)
@@ -153,7 +160,7 @@ func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest
 func (r *createRun) readPreviousBackups(ctx context.Context, clusterID string) error {
 	const maxManifestCount = 8
 	ids, err := r.repository.ListBackups(ctx)
-	r.knownFiles = map[string]repository.File{}
+	r.knownFiles, r.knownFingerprints = map[string]repository.File{}, map[uint64]bool{}
 	for _, id := range slices.Backward(ids[max(len(ids)-maxManifestCount, 0):]) {
 		previous, err := r.repository.ReadManifest(ctx, id)
 		if errors.Is(err, repository.ErrInvalid) || errors.Is(err, bucket.ErrNotFound) {
@@ -169,7 +176,11 @@ func (r *createRun) readPreviousBackups(ctx context.Context, clusterID string) e
 				r.previousNodes = append(r.previousNodes, partition.Node)
 			}
 		}
+		for _, fingerprint := range previous.Fingerprints {
+			r.knownFingerprints[fingerprint] = true
+		}
 		if previous.ClusterID == clusterID {
+			r.scrub.round = previous.ScrubRound + 1
 			break
 		}
 	}
@@ -351,7 +362,8 @@ func (r *createRun) sumDeletionVersions(ctx context.Context, sessionName string,
 
 // uploadCheckpoints sets the checksums of the files.
 func (r *createRun) uploadCheckpoints(ctx context.Context, sessionName string, partitions []repository.Partition) error {
-	r.startByteStage("saving", repository.SumSizes((&repository.Manifest{Partitions: partitions}).ListFiles()))
+	r.scrub.backupBytes = repository.SumSizes((&repository.Manifest{Partitions: partitions}).ListFiles())
+	r.startByteStage("saving", r.scrub.backupBytes)
 	return visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
 		request := transfer.Request{Operation: transfer.Release, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id)}
 		group, fileContext := panics.NewGroup(ctx)
@@ -367,7 +379,7 @@ func (r *createRun) uploadCheckpoints(ctx context.Context, sessionName string, p
 	})
 }
 
-// uploadFile reads no file whose chunks the target has. request selects the checkpoint.
+// uploadFile reads no file of the node whose chunks are intact in the target. request selects the checkpoint.
 func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, file *repository.File) error {
 	request.File = *file
 	if known, isKnown := r.knownFiles[file.ContentID]; isKnown && known.Size == file.Size {
@@ -395,27 +407,6 @@ func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, fi
 		})
 	}
 	return group.Wait()
-}
-
-// storeChunk calls upload unless the target has the chunk.
-func (r *createRun) storeChunk(ctx context.Context, chunk repository.Chunk, upload func() error) error {
-	_, isSent := r.sentChunks.Load(chunk.GetKey())
-	if isSent || r.storedChunks.HasChunk(chunk) && !r.verifiesChunks {
-		return nil
-	}
-	err := error(repository.ErrInvalid)
-	if r.storedChunks.HasChunk(chunk) {
-		err = r.visitChunk(ctx, chunk, func([]byte) error { return nil })
-	}
-	if errors.Is(err, repository.ErrInvalid) {
-		if err = upload(); err == nil {
-			r.uploadedBytes.Add(chunk.Size)
-		}
-	}
-	if err == nil {
-		r.sentChunks.Store(chunk.GetKey(), true)
-	}
-	return err
 }
 
 func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) error {

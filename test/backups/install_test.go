@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -229,17 +229,17 @@ func TestReadOnlyRestoreContinuesWithTheSuccessorOfAPrunedBackup(t *testing.T) {
 			s.writeHistory(source, "anonymous", 32, 10)
 			s.readAnswers(source, "anonymous")
 			s.requireCommand(source, "backup", s3Target)
-			var isPruning atomic.Bool
+			writer := s.forSubtest(t)
+			writer.variables = append(slices.Clone(s.variables), "AWS_ACCESS_KEY_ID=WRITER")
 			pruneBackup := sync.OnceFunc(func() {
-				isPruning.Store(true)
-				defer isPruning.Store(false)
 				s.writeText(source, "anonymous", formatHosts(`load{instance="h%d",n="later"} 5`, s.end))
-				s.requireCommand(source, "backup", s3Target, "--keep", "1")
+				writer.requireCommand(source, "backup", s3Target, "--keep", "1")
 			})
 			s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-				if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+				isReader := !strings.Contains(r.Header.Get("Authorization")+r.URL.RawQuery, "Credential=WRITER")
+				if isReader && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
 					pruneBackup()
-				} else if r.Method != http.MethodGet && !isPruning.Load() {
+				} else if isReader && r.Method != http.MethodGet {
 					w.WriteHeader(http.StatusForbidden)
 					fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
 					return

@@ -20,6 +20,9 @@ import (
 	"panedb/test/harness"
 )
 
+// chunkReadStep names the GET of a chunk in S3. The number of those in a backup follows the compactions of its source.
+const chunkReadStep = "GET chunk"
+
 // runKilled runs a command through a proxy, and kills it at the first step for which isFatal holds. That is a step of
 // startProxy, or with hasS3Steps the start or the end of a request to S3.
 func (s *site) runKilled(cluster *localcluster.Cluster, hasS3Steps bool, isFatal func(name string, isDone bool) bool, arguments ...string) (isKilled bool) {
@@ -33,7 +36,11 @@ func (s *site) runKilled(cluster *localcluster.Cluster, hasS3Steps bool, isFatal
 	}
 	if hasS3Steps {
 		s.server.SetMiddleware(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-			if !visitStep(r.Method, false) {
+			name := r.Method
+			if name == http.MethodGet && strings.Contains(r.URL.Path, "/chunks/") {
+				name = chunkReadStep
+			}
+			if !visitStep(name, false) {
 				panic(http.ErrAbortHandler)
 			}
 			next.ServeHTTP(w, r)
@@ -51,7 +58,7 @@ func (s *site) runKilled(cluster *localcluster.Cluster, hasS3Steps bool, isFatal
 	return hasKilled.Load()
 }
 
-// Each run has a new sample, and is killed one request later than the one before it, until one ends.
+// Each run has a new sample, and is killed one request later than the one before it, until one ends. The reads of reused chunks count as one request.
 func TestKillAtEachStepOfBackupAndPruningLosesNothing(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -64,8 +71,9 @@ func TestKillAtEachStepOfBackupAndPruningLosesNothing(t *testing.T) {
 		s.writeText(source, "anonymous", fmt.Sprintf("load{instance=\"h1\",n=\"run%d\"} 1 %d\n", limit, s.end))
 		var stepCount atomic.Int64
 		var killedStep atomic.Value
+		var hasReadChunk atomic.Bool
 		isKilled = s.runKilled(source, true, func(name string, isDone bool) bool {
-			if isDone || stepCount.Add(1) != limit {
+			if isDone || name == chunkReadStep && hasReadChunk.Swap(true) || stepCount.Add(1) != limit {
 				return false
 			}
 			killedStep.Store(name)

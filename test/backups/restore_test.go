@@ -236,22 +236,3 @@ func TestImportActsForItsTenant(t *testing.T) {
 	require.Contains(t, s.readAnswers(cluster, "blue")[0], `"7"`)
 	require.Empty(t, harness.Query(t, cluster.URLs()[0], "load", s.end))
 }
-
-// This is an expected failure. The correct second backup replaces the damaged chunks, or fails.
-func TestBackupWithoutVerifyReusesADamagedChunk(t *testing.T) {
-	t.Parallel()
-	s, directory := newSite(t), t.TempDir()
-	source := s.startCluster(1, map[string]any{"partitions": 1})
-	s.writeHistory(source, "anonymous", 32, 10)
-	s.readAnswers(source, "anonymous")
-	s.requireCommand(source, "backup", directory)
-	chunks, _ := filepath.Glob(filepath.Join(directory, "chunks", "*", "*"))
-	for _, path := range chunks {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		content[len(content)/2] ^= 1
-		require.NoError(t, os.WriteFile(path, content, 0o600))
-	}
-	s.requireCommand(source, "backup", directory)
-	require.Contains(t, s.requireFailure(source, "restore", directory, "--verify-only"), "backup-invalid")
-}

@@ -29,6 +29,8 @@ type Object struct {
 	Size int64
 	// ModifiedAt is by the clock of the store.
 	ModifiedAt time.Time
+	// ETag changes with the content. It is empty in a directory, whose file system may not notice a damaged medium.
+	ETag string
 }
 
 // Bucket is safe for concurrent use. Its methods make one attempt. A key is a relative path with slashes.

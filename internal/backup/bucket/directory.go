@@ -69,7 +69,7 @@ func (d directory) List(_ context.Context, prefix, _ string) (objects []Object, 
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if info != nil {
-			objects = append(objects, Object{prefix + name, info.Size(), info.ModTime()})
+			objects = append(objects, Object{Key: prefix + name, Size: info.Size(), ModifiedAt: info.ModTime()})
 		}
 		return err
 	})

@@ -138,7 +138,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix, token string) (objects []Ob
 		return nil, "", ErrUnavailable.Errorf("%s: the reply has no IsTruncated, or no new NextContinuationToken", b.describeRequest("LIST", prefix))
 	}
 	for _, entry := range page.Contents {
-		objects = append(objects, Object{strings.TrimPrefix(aws.ToString(entry.Key), b.prefix), aws.ToInt64(entry.Size), aws.ToTime(entry.LastModified)})
+		objects = append(objects, Object{strings.TrimPrefix(aws.ToString(entry.Key), b.prefix), aws.ToInt64(entry.Size), aws.ToTime(entry.LastModified), aws.ToString(entry.ETag)})
 	}
 	return objects, nextToken, nil
 }

@@ -56,6 +56,11 @@ type Manifest struct {
 	Tenants []Tenant `json:"tenants"`
 	// Documents holds the replicated documents that describe the data, by key.
 	Documents map[string][]byte `json:"documents,omitempty"`
+
+	// Fingerprints holds the results of ChunkSet.GetFingerprint, except 0, at which chunks were intact.
+	Fingerprints []uint64 `json:"fingerprints,omitempty"`
+	// ScrubRound is one more than that of the cluster's previous backup. It selects the chunks that were read despite a known fingerprint.
+	ScrubRound uint64 `json:"scrubRound,omitempty"`
 }
 
 // Partition is the checkpoint of one replica.

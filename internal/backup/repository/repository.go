@@ -20,6 +20,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/backup/bucket"
 	"panedb/internal/errid"
 	"panedb/internal/retry"
@@ -207,18 +209,27 @@ func (r *Repository) AppendUnverifiedChunk(ctx context.Context, buffer []byte, c
 	return extended, err
 }
 
-// ChunkSet holds the size of each stored chunk, by its key.
-type ChunkSet map[string]int64
+// ChunkSet holds the object of each stored chunk, by its key.
+type ChunkSet map[string]bucket.Object
 
 // HasChunk is false also for a truncated chunk.
-func (s ChunkSet) HasChunk(chunk Chunk) bool { return s[chunk.GetKey()] == chunk.Size }
+func (s ChunkSet) HasChunk(chunk Chunk) bool { return s[chunk.GetKey()].Size == chunk.Size }
+
+// GetFingerprint returns a hash that changes whenever the object with key is written, or 0 if that has no ETag.
+func (s ChunkSet) GetFingerprint(key string) uint64 {
+	object := s[key]
+	if object.ETag == "" {
+		return 0
+	}
+	return xxh3.HashString(fmt.Sprintf("%s %q %d", key, object.ETag, object.ModifiedAt.UnixMilli())) | 1
+}
 
 // ListChunks returns the stored chunks, without reading them.
 func (r *Repository) ListChunks(ctx context.Context) (ChunkSet, error) {
 	objects, err := r.listObjects(ctx, chunkPrefix, chunkKeyPattern)
 	chunks := make(ChunkSet, len(objects))
 	for _, object := range objects {
-		chunks[object.Key] = object.Size
+		chunks[object.Key] = object
 	}
 	return chunks, err
 }
