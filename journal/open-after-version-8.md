@@ -45,7 +45,6 @@ The documents still promise less than the contract here, with no proof or test:
 
 - After the forced recovery of a paused survivor, some recorded names lacked 16 points.
 - `vmctl` imported 898 of 900 series in one run, and all in another.
-- The slow correction of one rule delayed an unrelated one by 39 to 57 s.
 - Beside producers that are 9 minutes late, a rolling restart aged the watermark to 44 s, against 37 s on release 518354f.
 
 ## Checks of records

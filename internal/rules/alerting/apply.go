@@ -17,6 +17,9 @@ import (
 	"panedb/internal/rules/timeline"
 )
 
+// errSlowCorrection ends a correction that delays other rules. The rule repeats it in a group of its own.
+var errSlowCorrection = errors.New("the correction is too slow for a shared group")
+
 // application puts the rows of one ruleRead into the rule's timeline.
 type application struct {
 	*groupRun
@@ -58,7 +61,9 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 		read.keepDeletedRows(read.deleted, a.state.timeline.ListAlerts())
 		for _, patch := range read.rows.Patches {
 			count, err := a.applyPatch(read.segment, patch)
-			if read.err = err; err != nil {
+			if errors.Is(err, errSlowCorrection) {
+				return err
+			} else if read.err = err; err != nil {
 				if a.state.rule.HasVolatileLabels && a.templates.ctx.Err() != nil {
 					// A correction is applied at once, and this one outlasts a batch. Unread steps are applied in parts.
 					read.readThrough = min(read.readThrough, patch.Steps.Start-1)
@@ -96,8 +101,12 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		} else if state.rule.HasVolatileLabels && time-patch.Steps.Interval > target.readThrough && a.GetClock().After(a.yieldAt) {
 			a.hasYielded = true
 			break
+		} else if state.rule.HasVolatileLabels && time <= target.readThrough && a.canIsolateRules && a.GetClock().After(a.yieldAt) {
+			return count, errSlowCorrection
 		}
-		if a.observations = a.observations[:0]; stepErr == nil {
+		if a.observations = a.observations[:0]; stepErr == nil && state.rule.HasVolatileLabels && a.isSingleBackgroundRule() {
+			a.runUnlocked(func() { stepErr = a.identifyRows(patch, count, rows) })
+		} else if stepErr == nil {
 			stepErr = a.identifyRows(patch, count, rows)
 		}
 		if ruleeval.IsTransient(stepErr) {

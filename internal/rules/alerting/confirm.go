@@ -35,7 +35,9 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 	err := applied.applySegments(read.segments)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if err != nil {
+	if read.needsOwnGroup = errors.Is(err, errSlowCorrection); read.needsOwnGroup {
+		return
+	} else if err != nil {
 		r.UpdateHealth(state.rule, &state.health, r.start, err)
 		return
 	}

@@ -17,6 +17,7 @@ import (
 
 // Rules share scans, so they are evaluated together, in the main group. A group that is slow is split into
 // parts that run in the background, and a part that is fast rejoins the main group. A slow rule ends up alone.
+// So does one whose label templates make a correction slow.
 // Rules that are several panes behind form the catch-up group, which runs in the background too.
 const (
 	slowStepDuration = 5 * time.Second
@@ -51,7 +52,11 @@ type groupRun struct {
 	start     time.Time
 	admitted  *admission
 	reads     []*ruleRead
+	// canIsolateRules allows errSlowCorrection.
+	canIsolateRules bool
 }
+
+func (r *groupRun) isSingleBackgroundRule() bool { return r.group != &r.mainGroup && len(r.reads) == 1 }
 
 // runUnlocked lets other groups use the evaluator while run waits for queries or commits.
 func (e *evaluator) runUnlocked(run func()) {
@@ -65,6 +70,7 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
 	start := r.GetClock()
+	r.canIsolateRules = !r.isSingleBackgroundRule() && len(r.listIsolatedGroups()) < maxIsolatedGroups
 	r.setRunningSince(start)
 	defer r.setRunningSince(time.Time{})
 	for _, batch := range splitReads(r.reads, r.alertBudget/batchesPerBudget) {
@@ -114,7 +120,9 @@ func (r *groupRun) adaptGroup(duration time.Duration) {
 	}
 	for _, read := range r.reads {
 		state := read.state
-		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
+		if read.needsOwnGroup {
+			state.isolatedGroup, state.readEpoch = &ruleGroup{batchSteps: r.group.batchSteps}, topology.Epoch{}
+		} else if duration <= slowStepDuration || r.group == &r.catchUpGroup {
 			state.isolatedGroup = nil
 		}
 		state.isHistorySlow = state.isHistorySlow || isHistory && duration > slowStepDuration
@@ -134,14 +142,19 @@ func (e *evaluator) findGroup(state *alertRule) *ruleGroup {
 	return group
 }
 
-// listIdleGroups returns states by their group, after splitting the slow groups.
-func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertRule {
-	members, isolated := map[*ruleGroup][]*alertRule{}, map[*ruleGroup]bool{}
+func (e *evaluator) listIsolatedGroups() map[*ruleGroup]bool {
+	isolated := map[*ruleGroup]bool{}
 	for _, state := range *e.alertRules.Load() {
 		if state.isolatedGroup != nil {
 			isolated[state.isolatedGroup] = true
 		}
 	}
+	return isolated
+}
+
+// listIdleGroups returns states by their group, after splitting the slow groups.
+func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertRule {
+	members, isolated := map[*ruleGroup][]*alertRule{}, e.listIsolatedGroups()
 	now := e.GetClock()
 	for _, state := range states {
 		group, steps := e.findGroup(state), e.listDueSteps(state)

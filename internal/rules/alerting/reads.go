@@ -23,6 +23,8 @@ type ruleRead struct {
 	segments []segmentRead
 	// uncertain is the zero value unless the certain rows are read.
 	uncertain uncertainStarts
+	// needsOwnGroup reports that the read has ended with errSlowCorrection.
+	needsOwnGroup bool
 }
 
 // segmentRead brings a segment to the epoch of the batch.

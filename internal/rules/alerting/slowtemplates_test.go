@@ -2,6 +2,7 @@ package alerting
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/syncutil"
 )
 
 // delayedEngine calls delay before each query of a template, and answers it with no rows.
@@ -91,4 +93,48 @@ func TestRuleWithSlowTemplatesAppliesALongCorrection(t *testing.T) {
 	require.Empty(t, node.getEvaluation("High").LastError)
 	require.Equal(t, []string{"late from 1"}, node.dispatchChanges())
 	require.Equal(t, []float64{2 * lastStep}, node.QueryAt(`sum(count_over_time(ALERTS[1h]))`, startTime+lastStep*pane))
+}
+
+// The correction takes 2 s at each of its first four steps, and then blocks until the other rule has started its alert.
+func TestSlowCorrectionDelaysNoOtherRule(t *testing.T) {
+	const lastStep = 8
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1, labels: {team: '`+queryingTemplate+`'}}, {alert: Other, expr: other > 1}]}]`)
+	node := startNode(f)
+	node.RunLoads(0, make([]float64, lastStep+1)...)
+	for step := int64(1); step <= lastStep+1; step++ {
+		f.Write("load", "late", startTime+step*pane, 2)
+	}
+	var callCount atomic.Int64
+	hasBlocked := make(chan struct{}, 1)
+	blocked, release := context.WithTimeout(t.Context(), time.Minute)
+	defer release()
+	node.Engine = delayedEngine{node.Engine, func() {
+		if callCount.Add(1) <= 4 {
+			f.AdvanceClock(2 * time.Second)
+			return
+		}
+		syncutil.Signal(hasBlocked)
+		<-blocked.Done()
+	}}
+	evaluateUntil := func(condition func() bool) {
+		require.Eventually(t, func() bool {
+			node.evaluator.evaluateEpoch(t.Context(), f.GetPublished())
+			return condition()
+		}, 2*time.Minute, time.Millisecond)
+	}
+	f.Write("load", "a", startTime+(lastStep+1)*pane, 0)
+	f.Publish(startTime + (lastStep+1)*pane)
+	evaluateUntil(func() bool { return len(hasBlocked) > 0 })
+	f.Write("other", "b", startTime+(lastStep+2)*pane, 2)
+	f.Publish(startTime + (lastStep+2)*pane)
+	evaluateUntil(func() bool { return len(node.listAlerts()) > 0 })
+	require.NoError(t, blocked.Err(), "the other rule has waited for the correction")
+	require.Equal(t, []string{"b from 10"}, node.dispatchChanges())
+
+	release()
+	node.evaluator.backgroundRuns.Wait()
+	node.RunLoads(lastStep+2, 0)
+	require.Empty(t, node.getEvaluation("High").LastError)
+	require.Equal(t, []string{"late from 1"}, node.dispatchChanges())
+	require.Equal(t, []float64{lastStep + 1}, node.QueryAt(`count_over_time(ALERTS{alertname="High"}[1h])`, startTime+(lastStep+1)*pane))
 }
