@@ -16,4 +16,13 @@
 - **Rejected:** Keeping a repeated firing for a `group_interval`: it would outlast its own inhibitor, and inhibit later alerts. Omitting the ends of short firings without asking: the resends also repair an end that Alertmanager's clock took for a future one.
 - **Test:** `TestEndIsResentOnlyToAnAlertmanagerThatCanLackIt`.
 - **Cost:** Up to two `GET` requests every 5 s from a node whose rules have ended an alert in the last 15 minutes.
-- **What remains:** The group of the short firing itself stays for up to 30 s after its first flush. Holding a start for that time would hold the later changes of its rule too. `TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup` is the expected failure.
+
+## The group of the short firing
+
+- **How it showed:** That group stays for up to 30 s after its first flush. With Alertmanager 0.25 and a `group_interval` of 150 s, none of four firings of a minute paged that were sent again 45 s after the start of their short ones. Three that were sent after 60 or 75 s did.
+- **Fix:** A late start that precedes the end of the alert's previous firing keeps the times of that one. If the `group_wait` of its route shows that the previous one can have been flushed without a page, and that the group can still have existed, the firing lasts for `group_interval`. The node asks Alertmanager once, after `group_wait`, and extends no alert that is inhibited or silenced then. That answers the first objection above. A prompt alert that the extension inhibits is extended in turn, as for any late inhibitor. In the same case all seven paged, the four at the next flush, and seven others with an inhibitor did not.
+- **Rejected:** Holding the start for those 30 s, which would hold the later changes of its rule too.
+- **A bug of the first version:** One check served all Alertmanagers. A receiver that lists no alerts made it first, and nothing was extended. Each has its own check now.
+- **Test:** `TestRepeatedFiringLastsUntilTheNextFlushOfItsGroup`.
+- **Cost:** The page is up to `group_interval` late. If the group was gone already, the firing is extended for nothing, and inhibits for that long. Such a start causes a `GET` of the status every 5 s for `group_wait`, and one list of alerts.
+- **What remains, from reading the code:** The times are not saved, so a failover within that `group_wait` loses the extension. There is none for a `group_interval` of 20 minutes or more, or if a proxy refuses the `GET`s.

@@ -75,4 +75,6 @@ type Change struct {
 	// hasShift is false until an Alertmanager has acknowledged the change. In a notification, shift is then that of the previous change.
 	shift    TimeShift
 	hasShift bool
+	// superseded is set for a start that precedes the end of the alert's previous firing, and has the steps of that. It is not saved.
+	superseded firingTimes
 }

@@ -94,7 +94,11 @@ func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxA
 			trueTimes.endsAt = getTrueTime(sent.rule, max(sent.ResolvedAt, sent.FiredAt), watermark)
 		}
 		if sent.sentAt = now; !sent.hasShift {
+			previousStart := cmp.Or(sent.shift.StartsAt, getTrueTime(sent.rule, sent.superseded.startsAt, watermark))
 			sent.shift, sent.hasShift = sent.shift.addChange(trueTimes, now, n.config.MaxStartDelay.Milliseconds()), true
+			if sent.superseded != (firingTimes{}) && sent.shift.StartsAt != 0 {
+				sent.shift.superseded = firingTimes{previousStart, previousStart + sent.superseded.endsAt - sent.superseded.startsAt}
+			}
 		}
 		times := sent.shift.getPostedTimes(trueTimes, sent.isChange())
 		posted := PostableAlert{

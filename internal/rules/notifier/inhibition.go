@@ -83,6 +83,9 @@ func (s *sender) runInhibitionChecks(ctx context.Context) {
 		if err := s.extendInhibitedFirings(ctx); err != nil { // A receiver that is no Alertmanager lists nothing, and inhibits nothing.
 			s.notifier.config.Logger.Debug("Listing the inhibited alerts failed", "alertmanager", s.name, "err", err)
 		}
+		if err := s.extendRepeatedFirings(ctx); err != nil {
+			s.notifier.config.Logger.Debug("Listing the active alerts failed", "alertmanager", s.name, "err", err)
+		}
 		delay = max(DispatchInterval, listingIdleFactor*time.Since(start))
 	}
 }

@@ -45,6 +45,8 @@ type TimeShift struct {
 	// lastTrueEnd is that of the last late firing, and pauses the value of PausesAnnotation. They are not saved either.
 	lastTrueEnd int64
 	pauses      string
+	// superseded is the posted times of Change.superseded for the last firing, if that is late. It is not saved.
+	superseded firingTimes
 }
 
 // firingTimes is the times of a notification in Unix milliseconds. endsAt is 0 while the alert fires.
@@ -53,7 +55,7 @@ type firingTimes struct{ startsAt, endsAt int64 }
 // addChange returns the shift that follows s, for a change with trueTimes that is first sent at now.
 func (s TimeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) TimeShift {
 	if s.HasEnded {
-		s.StartsAt = 0
+		s.StartsAt, s.superseded = 0, firingTimes{}
 	}
 	s.HasEnded = trueTimes.endsAt != 0
 	switch {

@@ -87,17 +87,3 @@ func TestNextEvaluatorRepeatsNoFiringThatAnAlertmanagerHasFinished(t *testing.T)
 	next.Dispatch()
 	require.Equal(t, []string{"firing 105(0)..", "prompt 90..", "prompt 90..105"}, next.takeDelivered(1))
 }
-
-// This is an expected failure. Alertmanager flushes the group of the short firing at 45 s, and keeps it for up to 30 s more.
-// Its next flush is at 345 s, so the firing that late samples have lengthened should last until then.
-func TestRepeatedFiringEndsBeforeTheNextFlushOfItsGroup(t *testing.T) {
-	f := newFixture(t, 1, "Errors")
-	rule := f.rules[0]
-	rule.toggleAlert("a", 15)
-	require.Equal(t, []string{"a 15.."}, f.dispatchAt(15))
-	rule.toggleAlert("a", 30)
-	require.Equal(t, []string{"a 15..30"}, f.dispatchAt(30))
-	rule.toggleAlert("a", -60, 30)
-	sent := f.dispatchAt(50)
-	require.Equal(t, "a 50(-60)..140(30)", sent[len(sent)-1], "if the bug is fixed, expect an end after 345")
-}

@@ -161,6 +161,9 @@ func (o *Outbox) AddChange(changed Alert) {
 
 func (o *Outbox) appendChange(changed Alert) {
 	added := Change{Alert: changed, External: o.log.External}
+	if ended := o.log.RecentEnds[added.Key]; ended != nil && !added.isEnd() && added.FiredAt < ended.ResolvedAt && added.External == ended.External {
+		added.superseded = firingTimes{ended.FiredAt, ended.ResolvedAt}
+	}
 	o.lastSequences[added.Key] = o.log.GetNextSequence()
 	o.log.Changes, o.changeWeight, o.isUnsaved = append(o.log.Changes, added), o.changeWeight+added.getWeight(), true
 	if added.isEnd() {

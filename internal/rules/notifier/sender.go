@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"panedb/internal/retry"
+	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 	"panedb/internal/tenant"
 )
@@ -48,11 +49,13 @@ type sender struct {
 	isFailing    atomic.Bool
 	lanes        [laneCount]lane
 	promptChecks promptChecks
+	// checkedStarts holds the TimeShift.StartsAt of the firings that extendRepeatedFirings has checked. Only that uses it.
+	checkedStarts map[serieskey.Hash]int64
 }
 
 func (n *Notifier) startSender(endpoint *url.URL) *sender {
 	ctx, stop := context.WithCancel(n.ctx)
-	s := &sender{notifier: n, name: endpoint.Redacted(), stop: stop, logLimiter: rate.Sometimes{Interval: ResendInterval}}
+	s := &sender{notifier: n, name: endpoint.Redacted(), stop: stop, logLimiter: rate.Sometimes{Interval: ResendInterval}, checkedStarts: map[serieskey.Hash]int64{}}
 	s.endpoint.Store(endpoint)
 	for i := range s.lanes {
 		s.lanes[i] = lane{sender: s, wake: make(chan struct{}, 1)}
