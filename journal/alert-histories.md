@@ -21,6 +21,14 @@ Sixteen histories of 1 to 4 minutes, with 3,976 required transitions, had no fal
 
 Not covered: groups of 50 series or more, edits that change a result, the ruler API, and pauses or cuts of nodes.
 
+## The review of that bound
+
+A model that had not written the test recorded 12 further histories of 3 minutes on release 60c1749, with 3,980 transitions, and compared each delay with a narrower bound. That allows 90 s only from a stale marker of the alert's own series or group, which lies in a fault or has arrived after its pane was published. It allows an outage only if that began before the notification was overdue.
+
+- No transition exceeded it by more than 22 s, and none with one of those two waits by more than 6 s. So neither widening hid another delay in these runs.
+- The test's own bound is over 30 s looser for 1,649 of them. Any fault that ends before a notification excuses it, and so does any earlier lag of a host. It would miss a regression of that size.
+- The second wait is wider than its known issue said. It needs no last scrape: these hosts have no `up`, and then any late marker holds their aggregates, although they are current again. In a scenario, the page was 6 steps late without `up`, and in time with it. `known.txt` has it now.
+
 ## The end of a silent host's alert
 
 An earlier independent script demanded that end within 180 s, which [no system can give](bugs/limits-of-waiting.md) together with A2. `TestAlertOfASilentHostEndsAfterTheLatenessWindowWithItsTrueTime` replaces it, on a real node.

@@ -62,7 +62,7 @@ Models that had not written them read the changes of existing tests. These are n
 | Three tests of remote write 2.0 | Exemplars get 400 | As strict; the behavior has changed |
 | `checkHoldEnds` in the watermark's simulations | Its reference age rises for 20 minutes instead of 100 s | Weaker than its first version, which had failed for one seed that nobody traced. Release 518354f had no such check |
 | `TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles` | It clears the released flags itself | It did not cover the timer, which has its own test since |
-| `TestRandomHistories` of alerts | New. Its optional bound on delays was widened twice, for the known waits of 90 s | Not reviewed |
+| `TestRandomHistories` of alerts | New. Its optional bound on delays was widened twice, for the known waits of 90 s | Looser than those waits need, but it [hid no other delay](alert-histories.md#the-review-of-that-bound) in 12 histories |
 | `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt` | Tenants, cut-off calls and restores change its random histories | Stricter overall. It restores only into empty clusters |
 | `TestRepetitionAfterARestoreIsNoNewDeletion` | New, and then narrowed with its fix | Weaker than its first version: it has no second run of the restore, and only calls with `immediate=true` |
 | The simulations with checkpoints of earlier cluster versions | New. They skip ten tests of freshness, and one of refusals | Those cases are known issues of an upgrade |

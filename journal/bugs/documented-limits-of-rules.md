@@ -1,7 +1,7 @@
 # Limits of rules that the docs stated, and no test showed
 
 - **Found by:** a model's comparison of the promises with docs/rules.md.
-- **Fix:** None was tried. Each has an expected failure now, in `known.txt` of `internal/rules/alerting/testdata` unless the table names a test.
+- **Fix:** Only [the first](long-outage-resolves-alerts.md#a-bound-of-30-days-was-tried) has had an attempt. Each has an expected failure now, in `known.txt` of `internal/rules/alerting/testdata` unless the table names a test.
 
 | Limit | Promise | Why it stays |
 |---|---|---|

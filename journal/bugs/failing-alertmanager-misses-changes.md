@@ -9,4 +9,6 @@
 - **Proof:** Take two histories that are equal until the node's storage is full. In one, the Alertmanager never returns, so the rule must continue for its peer (A4). In the other, it returns later, and would need every change. The node cannot tell them apart, so it continues. The number of different histories of changes then grows without a bound while its states are finite, so two leave it in one state, and it sends the wrong changes for one of them. A spool on disk only moves the bound. A model that did not write this proof checked it.
 - **Test:** `TestAlertmanagerThatMissedChangesGetsTheirNetEffect`, which also asserts the limit; `TestNextEvaluatorSendsTheEndsThatAnAlertmanagerMissed`.
 - **Cost:** After a takeover, the missed ends count toward the limit of ended alerts again.
-- **It is a bug, not a limit,** by a later independent review: the proof needs all storage to be full, but the changes are dropped at a memory budget, while `ALERTS` still has each firing. A fix would replay them from there, without their values. It was not tried. `TestFailingAlertmanagerMissesTheFiringsThatEndMeanwhile` is the expected failure.
+- **It is a bug, not a limit,** by a later independent review: the proof needs all storage to be full, but the changes are dropped at a memory budget, while `ALERTS` still has each firing. A fix would replay them from there, without their values. `TestFailingAlertmanagerMissesTheFiringsThatEndMeanwhile` is the expected failure.
+- **An attempt that failed:** Without the drop, the failing Alertmanager gets every change. But the log then exceeds its budget, and the rule waits for the working one too: in `TestFailingAlertmanagerHoldsNoRuleWhileAnotherWorks` that got 26 of 82 changes. That is worse than the bug, in which the peer has paged for every firing.
+- **Not tried:** The replay from `ALERTS`. It needs a saved position for each Alertmanager, and so a new format. It would have an effect: Alertmanager 0.25 paged all 40 alerts whose start and end were posted with their true times, 8 minutes after that end.

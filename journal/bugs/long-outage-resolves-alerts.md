@@ -18,3 +18,13 @@
 - **Tests:** `TestFiringAlertOutlastsTwoHoursWithoutAnyNode` in `test/rules`, which restores the deleted expected failure; `TestOnlyADeadMansSwitchExpiresInAnOutageOfADay`; `TestWorkingClusterEndsTheAlertsThatNobodyResends`.
 - **Cost:** A heartbeat alert that reads a series outlives the cluster by 24 hours instead of one. So do the alerts of a cluster that is shut down for good, and those in an Alertmanager that is removed from the list. Each node lists Alertmanager's alerts once an hour.
 - **What remains:** An outage of over 24 hours; `TestOutageOfOverADayResolvesAlertsAndDropsChanges` is the expected failure. A longer validity would keep the alerts of a cluster that is shut down firing for as long.
+
+## A bound of 30 days was tried
+
+With `MaxBacklog` at 30 days, the scenario of a firing 26 hours before the end of an outage passed, and so did the validity and the delivery after 25 hours. It was not kept:
+
+- It only moves the bound, and the alerts of a cluster that is shut down, of a removed Alertmanager, and each heartbeat that reads a series would fire for a month.
+- A rule sends its present alerts only after all missed steps. In a simulated outage of 7 days, one rule needed 1,680 commits before the page of a present firing, against 240 for one day. Real nodes were not measured.
+- The same constant bounds the leases of restores and deletions, and the search for unstored points.
+
+A fix has to evaluate the present steps first, and the old ones afterwards.

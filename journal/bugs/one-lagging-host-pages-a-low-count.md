@@ -47,3 +47,16 @@ The fix first made the last row of the table wait too, since any series can disp
 
 So an average, a high sum of gauges, a ratio of rates and `histogram_quantile` can still start falsely while up to 2% of their series lag, though [no longer by their last samples](last-sample-of-a-lagging-host-starts-an-average.md). `known.txt` has the expected failure.
 No rule can fix that and page in time: the history in which the slow host's backlog disproves the start equals the one in which it does not, until that backlog arrives.
+
+## A second attempt at the disproved low total
+
+A moved start that is uncertain was held while it lay within 90 s of the notified one, and omitted after that. It needs no saved state, and passed all scenarios. These histories have 100 hosts, of which one is silent from step 6, so a low `count` and a low `sum` page:
+
+| Then | Without the attempt | With it |
+|---|---|---|
+| The host stays 8 steps behind | Neither ends | Both end at step 20 |
+| The same, and another host ends at step 10 | Both keep firing | The same |
+| The same, but that host ends at step 16 | Both keep firing | The true `sum` resolves at step 20, and pages again at 24 |
+| At step 25 it delivers its samples through step 14, and is dead | Both keep firing | Both true alerts resolve at step 25, and page again at 31 |
+
+It was not kept: it resolves the alert of a dead host for 90 s, and a sender that replays its log before it dies is more common than one that never catches up. At step 25, that history equals one in which the host only stays behind. The last scenario of `fleets.txt` has it.
