@@ -68,11 +68,17 @@ func (x exportEndpoints) openExport(ctx context.Context, e exchange, request que
 	return export, nil
 }
 
+// maxStart is the end of the year 9999, the last of RFC 3339.
+const maxStart = 253_402_300_800_000
+
 func (x exportEndpoints) serveJSONLines(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
 	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64)}
 	if request.End < request.Start {
 		p.fail("end", "a time that is not before start")
+	}
+	if request.Start > maxStart { // VictoriaMetrics's export also takes milliseconds.
+		p.fail("start", timeFormats+", not milliseconds")
 	}
 	if p.getText("format") != "" {
 		p.fail("format", "none, since only JSON lines are exported")

@@ -188,6 +188,31 @@ func TestFederationOmitsHistogramsThatFailAScrape(t *testing.T) {
 	require.Contains(t, reply.Header().Get("X-Panedb-Warning"), "shrinkage")
 }
 
+func TestTextFederationSendsCustomBucketsAsClassicOnes(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
+	cluster.AppendHistogram(labels.FromStrings("__name__", "latency"), exportTime, &histogram.FloatHistogram{
+		Schema: histogram.CustomBucketsSchema, CustomValues: []float64{1, 2}, Count: 6, Sum: 9,
+		PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []float64{1, 2, 3},
+	})
+	cluster.Publish(exportTime)
+	body := sendRequest(newExportServer(cluster.Engines[0]), httptest.NewRequest(http.MethodGet, "/federate?match[]=latency", nil)).Body.String()
+	for _, line := range []string{`_bucket{instance="",le="1"} 1 `, `_bucket{instance="",le="2"} 3 `, `_bucket{instance="",le="+Inf"} 6 `, `_sum{instance=""} 9 `, `_count{instance=""} 6 `} {
+		require.Contains(t, body, "latency"+line)
+	}
+}
+
+func TestExportRefusesAStartInMilliseconds(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
+	cluster.Publish(exportTime)
+	for query, expected := range map[string]int{
+		"start=1799548410000&end=1799548420000": http.StatusBadRequest,
+		"start=1799548410&end=99999999999999":   http.StatusOK,
+	} {
+		reply := sendRequest(newExportServer(cluster.Engines[0]), httptest.NewRequest(http.MethodGet, "/api/v1/export?match[]=up&"+query, nil))
+		require.Equal(t, expected, reply.Code, query)
+	}
+}
+
 // Prometheus's client takes each frame for another series.
 func TestRemoteReadSendsASeriesInOneFrame(t *testing.T) {
 	const sampleCount, bucketCount = 540, 10_000

@@ -133,7 +133,7 @@ func (x exportEndpoints) takeFamily(samples promql.Vector, hasNativeHistograms b
 		switch {
 		case sample.H == nil:
 			metric.Untyped = &dto.Untyped{Value: new(sample.F)}
-		case hasNativeHistograms:
+		case hasNativeHistograms || sample.H.UsesCustomBuckets():
 			metric.Histogram = convertHistogram(sample.H)
 		default:
 			continue

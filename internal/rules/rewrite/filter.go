@@ -37,6 +37,8 @@ func Filter(vector parser.Expr, matcher *labels.Matcher) parser.Expr {
 	switch {
 	case matcher.Type == labels.MatchRegexp && matcher.Value == ".*":
 		return vector
+	case !model.UTF8Validation.IsValidLabelName(matcher.Name): // No row has it, and the label_replace of filterResult would fail.
+		return filterConstant(vector, matcher, "")
 	case schema.IsMetadataLabel(matcher.Name):
 		return filterResult(vector, matcher)
 	}

@@ -127,3 +127,11 @@ func TestRuleFailsOnlyWithARiskAndAlwaysWithItsProof(t *testing.T) {
 	require.Greater(t, failureCount, 100)
 	require.Greater(t, proofCount, 10)
 }
+
+func TestFilterTakesAnInvalidLabelNameForAnAbsentLabel(t *testing.T) {
+	vector := parseExpression(t, `topk(1, x)`)
+	for _, name := range []string{`""`, `"\xff"`} {
+		require.Equal(t, vector, Filter(vector, parseMatcher(t, name+`!="a"`)), name)
+		require.Nil(t, Filter(vector, parseMatcher(t, name+`="a"`)), name)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -118,6 +119,9 @@ func marshalYAML(value any) []byte {
 	return encoded
 }
 
+// yaml11Scalar matches the strings that a client with YAML 1.1, such as PyYAML, reads as a boolean, a number in base 60 or a default value.
+var yaml11Scalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|=|[-+]?\d[\d_]*(:[0-5]?\d)+(\.[\d_]*)?)$`)
+
 // readNode converts the next value of valid JSON, and keeps the order of its keys.
 func readNode(decoder *json.Decoder) *yaml.Node {
 	token, _ := decoder.Token()
@@ -132,7 +136,7 @@ func readNode(decoder *json.Decoder) *yaml.Node {
 		}
 		_, _ = decoder.Token() // It is the closing delimiter.
 	case string:
-		if node.Tag = "!!str"; strings.TrimSpace(value) != strings.TrimSuffix(value, "\n") || value == "\n" || value == "<<" || strings.ContainsAny(value, otherLineBreaks) {
+		if node.Tag = "!!str"; strings.TrimSpace(value) != strings.TrimSuffix(value, "\n") || value == "\n" || value == "<<" || strings.ContainsAny(value, otherLineBreaks) || yaml11Scalar.MatchString(value) {
 			node.Style = yaml.DoubleQuotedStyle
 		}
 	}

@@ -55,6 +55,14 @@ func TestGroupHasTheDefinitionsOfAFile(t *testing.T) {
 	}}, Namespaces{"team": {group}}.listDefinitions())
 }
 
+func TestEncodedGroupQuotesTheBooleansAndNumbersOfYAML11(t *testing.T) {
+	for _, value := range []string{"yes", "on", "N", "12:30"} {
+		encoded, err := Group{Name: "a", Rules: []GroupRule{{Alert: "A", Expr: "up", Labels: map[string]string{"paging": value}}}}.Encode(budget.NewUnlimitedReservation())
+		require.NoError(t, err)
+		require.Contains(t, string(encoded), `paging: "`+value+`"`)
+	}
+}
+
 func TestEncodedGroupParsesToItself(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	parts := []string{" ", "\n", "\t", "\r", "a", "ü", "#", ": ", "- ", "'", `"`, "1", "null", "~", "<<", "true", "\u0085", "\u2028", "\x7f", "\ufeff", "|", "---", "😀"}
