@@ -32,7 +32,7 @@ func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*
 // runForEachRelease runs test with the name of each release in the archives of testdata, from oldest on.
 func runForEachRelease(t *testing.T, oldest string, test func(t *testing.T, release string)) {
 	t.Parallel()
-	releases := []string{"0.1.0", "b936e8a", "f86673b", "7a90b46", "67b4063", "3be9870", "bbeab1f", "4df59eb", "518354f"}
+	releases := []string{"0.1.0", "b936e8a", "f86673b", "7a90b46", "67b4063", "3be9870", "bbeab1f", "4df59eb", "518354f", "60c1749"}
 	for _, release := range releases[slices.Index(releases, oldest):] {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
