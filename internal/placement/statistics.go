@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,8 @@ import (
 const (
 	// sampleSize series give the size of a metric within about 2%.
 	sampleSize = 4096
+	// maxColumnCount bounds the codes of one sample to 2 MiB. Estimates take the rarest labels beyond it for absent.
+	maxColumnCount = 256
 	// Statistics are renewed after minSampleAge, and then at twice their last age. Those of a
 	// metric with more series than that, or that has stopped growing, last for maxSampleAge.
 	minSampleAge = 15 * time.Second
@@ -56,13 +59,15 @@ type column struct {
 
 func newStatistics(sample summary.SeriesSample) *statistics {
 	s := &statistics{rowCount: len(sample.Series), totalCount: sample.TotalCount, oldestTime: sample.OldestTime, columns: map[string]*column{}, lifetime: minSampleAge, usedLabels: &sync.Map{}}
+	for _, name := range listFrequentLabels(sample.Series) {
+		s.columns[strings.Clone(name)] = &column{values: []string{""}, codes: make([]uint16, s.rowCount)}
+	}
 	codes := map[labels.Label]uint16{}
 	for row, series := range sample.Series {
 		series.Range(func(label labels.Label) {
 			c := s.columns[label.Name]
 			if c == nil {
-				c = &column{values: []string{""}, codes: make([]uint16, s.rowCount)}
-				s.columns[strings.Clone(label.Name)] = c
+				return
 			}
 			if codes[label] == 0 {
 				codes[label], c.values = uint16(len(c.values)), append(c.values, strings.Clone(label.Value))
@@ -72,6 +77,16 @@ func newStatistics(sample summary.SeriesSample) *statistics {
 		})
 	}
 	return s
+}
+
+// listFrequentLabels returns the names that most of series have, up to maxColumnCount.
+func listFrequentLabels(series []labels.Labels) []string {
+	counts := map[string]int{}
+	for _, set := range series {
+		set.Range(func(label labels.Label) { counts[label.Name]++ })
+	}
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) })
+	return names[:min(len(names), maxColumnCount)]
 }
 
 func (s *statistics) getBytes() (bytes int64) {
