@@ -17,6 +17,8 @@ import (
 const (
 	// minValueCount exceeds the length of any labels.Matcher.SetMatches, so a set need not list its values.
 	minValueCount = 257
+	// MinLength is the length from which a pattern with fewer values is a set too. Compiled, it would take 2 MiB.
+	MinLength = 16 << 10
 	// maxMaskCount bounds the lookups for one value. IPv4 addresses of one length have at most 19 masks.
 	maxMaskCount = 64
 	// wildcard stands for an unescaped dot, which matches any character.
@@ -62,10 +64,14 @@ func setField(target any, name string, value any) {
 
 // CountValues returns the number of alternatives of a pattern that NewMatcher makes a set, and otherwise 0.
 func CountValues(pattern string) int {
-	if strings.Count(pattern, "|") < minValueCount-1 {
+	minCount := minValueCount
+	if len(pattern) >= MinLength {
+		minCount = 2
+	}
+	if strings.Count(pattern, "|") < minCount-1 {
 		return 0
 	}
-	if count := new(set).parsePattern(pattern); count >= minValueCount {
+	if count := new(set).parsePattern(pattern); count >= minCount {
 		return count
 	}
 	return 0

@@ -48,6 +48,12 @@ func TestSetsEqualRegularExpressions(t *testing.T) {
 	require.Greater(t, setCount, 50)
 }
 
+func TestFewLongValuesAreASet(t *testing.T) {
+	first, second := strings.Repeat("a.", MinLength/4), strings.Repeat("b(", MinLength/4)
+	require.True(t, requireEqualMatches(t, regexp.QuoteMeta(first)+"|"+regexp.QuoteMeta(second), first, second, "", first[2:], strings.Repeat("ab", MinLength/4)))
+	require.Zero(t, CountValues(`a\.b|c`))
+}
+
 func FuzzSetsEqualRegularExpressions(f *testing.F) {
 	f.Add(`(a\.b|`, "c.d)", "c-d")
 	f.Fuzz(func(t *testing.T, start, end, value string) {

@@ -47,6 +47,14 @@ func TestProductOfFiltersHasBoundedText(t *testing.T) {
 	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
 }
 
+func TestLongEqualitiesAreNotCompiled(t *testing.T) {
+	long := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "query", strings.Repeat("a.", 1<<16))}
+	merged := NewFilter(Filter{long, {labels.MustNewMatcher(labels.MatchEqual, "query", "b")}})
+	require.Len(t, merged, 1)
+	require.Less(t, compiler.EstimatePatternBytes(merged[0][0].Value), int64(1<<20))
+	require.Len(t, NewFilter(Filter{long, {labels.MustNewMatcher(labels.MatchRegexp, "query", "b+")}}), 2)
+}
+
 func TestUnionRepeatsAllModifiersOfASelector(t *testing.T) {
 	filter := Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "1")}, {labels.MustNewMatcher(labels.MatchEqual, "b", "2")}}
 	formatQuery := func(text string) string {

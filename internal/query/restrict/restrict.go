@@ -30,7 +30,7 @@ func NewFilter(selectors [][]*labels.Matcher) Filter {
 	if len(selectors) < 2 {
 		return selectors
 	}
-	patterns := make([]string, len(selectors))
+	patterns, literalLength := make([]string, len(selectors)), 0
 	for i, matchers := range selectors {
 		if len(matchers) != 1 || matchers[0].Name != selectors[0][0].Name {
 			return selectors
@@ -38,13 +38,18 @@ func NewFilter(selectors [][]*labels.Matcher) Filter {
 		switch matchers[0].Type {
 		case labels.MatchEqual:
 			patterns[i] = regexp.QuoteMeta(matchers[0].Value)
+			literalLength += len(patterns[i])
 		case labels.MatchRegexp:
 			patterns[i] = "(?:" + matchers[0].Value + ")"
 		default:
 			return selectors
 		}
 	}
-	merged, err := literalset.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, strings.Join(patterns, "|"))
+	pattern := strings.Join(patterns, "|")
+	if literalLength >= literalset.MinLength && literalset.CountValues(pattern) == 0 { // No memory is reserved for compiling an equality.
+		return selectors
+	}
+	merged, err := literalset.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, pattern)
 	if err != nil {
 		return selectors
 	}
