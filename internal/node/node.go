@@ -134,7 +134,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
-	n.createTenants()
+	n.createTenants(isFirstStart)
 	if err := n.startReadPath(); err != nil {
 		return err
 	}

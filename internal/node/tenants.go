@@ -42,10 +42,10 @@ func (c Config) validateTenants() error {
 }
 
 // createTenants precedes the services that apply the tenants' limits.
-func (n *Node) createTenants() {
+func (n *Node) createTenants(isFirstStart bool) {
 	n.tenants = tenancy.New(tenancy.Config{
 		Settings: n.config.GetTenantSettings(), Directory: n.config.DataDirectory, Cluster: n.coordinator, Transport: n.transport, Partitions: n.partitions,
-		MeasureSummaries: n.measureSummaries, Logger: n.config.Logger, Registerer: n.registry,
+		IsFirstStart: isFirstStart, MeasureSummaries: n.measureSummaries, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	n.server.SetTenants(n.tenants)
 	n.queue.SetWeights(func(id tenant.ID) float64 { return n.tenants.GetLimits(id).QueryWeight })

@@ -28,6 +28,8 @@ type fakeCoordinator struct {
 	routing topology.Map
 	// lastNode alternates, so a third node replaces the first.
 	lastNode topology.NodeID
+	// isFounding gives the nodes that start Config.IsFirstStart.
+	isFounding bool
 
 	mutex     sync.Mutex
 	documents map[string][]byte
@@ -91,11 +93,13 @@ func (n *fakeNode) restart(hasFile, isRequested bool) {
 	if hasFile {
 		settings.ConfigFile = filepath.Join(n.directory, "runtime.yaml")
 	}
-	service := newService(Config{Settings: settings, Directory: n.directory, Cluster: n, Logger: slog.New(slog.DiscardHandler)})
+	service := newService(Config{Settings: settings, Directory: n.directory, IsFirstStart: n.coordinator.isFounding, Cluster: n, Logger: slog.New(slog.DiscardHandler)})
 	address := n.coordinator.routing.Nodes[n.id].PeerAddress
 	service.callPeer = func(ctx context.Context, address, method string, request []byte) ([]byte, error) {
 		if peer, isRunning := n.coordinator.services.Load(address); isRunning && method == hasConfigMethod {
 			return peer.(*Service).serveHasConfig(ctx, request)
+		} else if isRunning && method == isPublishingMethod {
+			return peer.(*Service).serveIsPublishing(ctx, request)
 		} else if isRunning {
 			return peer.(*Service).serveUnlisted(ctx, request)
 		}

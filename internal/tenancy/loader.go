@@ -59,7 +59,7 @@ func (s *Service) loadContent() (*runtimeconfig.Content, error) {
 
 // loader publishes the node's file whenever that changes.
 type loader struct {
-	// hasSettings is set if the node has --tenants or --runtime-config, or had the latter in its previous run.
+	// hasSettings is set if the node has --tenants or --runtime-config, had the latter in its previous run, or is new.
 	hasSettings bool
 	// isSettled is set once the cluster has had the settings of the start.
 	isSettled syncutil.Variable[bool]
@@ -89,7 +89,7 @@ func (l *loader) initialize(config Config) {
 	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
 	l.savedRecord.Store(new(l.record))
 	l.tokenFiles.Store(readTokenFiles(filepath.Join(config.Directory, tokenFilesRecord)))
-	l.hasSettings = config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
+	l.hasSettings = config.IsFirstStart || config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
 }
 
 // Ready returns nil once the node's --tenants and --runtime-config have been applied, or cannot be yet.
@@ -102,7 +102,7 @@ func (s *Service) Ready() error {
 
 func (s *Service) publishSettings(ctx context.Context) {
 	isSettled := s.loader.isSettled.Get()
-	if !s.hasVersion5() || !isSettled && s.renewLease(ctx) != nil {
+	if !s.hasVersion5() || !isSettled && (s.renewLease(ctx) != nil || s.waitForFirstConfig(ctx) != nil) {
 		return
 	}
 	if s.config.IsRequested && !s.isEnabledEverywhere.Load() && s.enableHeader(ctx) != nil {

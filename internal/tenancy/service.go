@@ -74,10 +74,12 @@ type Settings struct {
 type Config struct {
 	Settings
 	// Directory is the node's data directory.
-	Directory  string
-	Cluster    Cluster
-	Transport  *rpc.Transport
-	Partitions *partition.Set
+	Directory string
+	// IsFirstStart is set if that had no replicas.
+	IsFirstStart bool
+	Cluster      Cluster
+	Transport    *rpc.Transport
+	Partitions   *partition.Set
 	// MeasureSummaries returns the memory of each tenant's summaries on this node.
 	MeasureSummaries func() map[tenant.ID]int64
 	Logger           *slog.Logger
@@ -135,6 +137,7 @@ func New(config Config) *Service {
 	config.Transport.Handle(usageMethod, s.serveUsage)
 	config.Transport.Handle(unlistedMethod, s.serveUnlisted)
 	config.Transport.Handle(hasConfigMethod, s.serveHasConfig)
+	config.Transport.Handle(isPublishingMethod, s.serveIsPublishing)
 	return s
 }
 
