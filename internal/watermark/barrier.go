@@ -33,7 +33,13 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 	p.updateDelay(request, elapsed, t.servingTime, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
 	p.updateAges(request, elapsed, t.servingTime, t.longOutageAt)
 	p.updateBacklog(request, elapsed, t.servingTime)
+	hadBacklog := p.hasBacklog()
 	p.closeExpiredGaps(request, t.servingTime)
+	if hadBacklog && !p.hasBacklog() && p.catchUp.isConfirmed() {
+		// The expired gap was its position. The next barrier would extend the backlog, but the watermark advances before it.
+		p.measureLag(request, t.longOutageAt)
+		p.updateBacklog(request, 0, t.servingTime)
+	}
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {
 		p.recoveryEnd = 0
 	}

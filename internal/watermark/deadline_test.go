@@ -18,7 +18,7 @@ type holdCheck struct {
 	renewedAt int64
 	// admittedAt is the last saved write that was outside the lateness window by the clock.
 	admittedAt int64
-	// lowestAge is the age of the watermark at gainedAt, or its highest since then within 20 minutes of renewedAt.
+	// lowestAge is the age of the watermark at gainedAt, or its highest in the maxHoldTimeout after that.
 	lowestAge, gainedAt int64
 }
 
@@ -42,7 +42,7 @@ func (f *fleet) checkHoldEnds() {
 	}
 	if c.renewedAt == f.clock || f.getAge() < c.lowestAge-minGain {
 		c.lowestAge, c.gainedAt = f.getAge(), f.clock
-	} else if f.clock-c.renewedAt < 20*minute {
+	} else if f.clock-c.gainedAt < maxHoldTimeout {
 		c.lowestAge = max(c.lowestAge, f.getAge())
 	}
 	isHeld := f.getAge() > 30*second && slices.Contains([]Wait{WaitSenders, WaitBacklog, WaitSlowProducers}, f.machine.GetWait())
@@ -191,4 +191,10 @@ func TestOldestSamplesOfASparseGatewayAreAcceptedAfterALongOutage(t *testing.T) 
 	for _, seed := range []uint64{165, 365, 612, 870} {
 		require.False(t, runSurveyHistory(t, "sparse", "random", seed).isRefused, "seed %d", seed)
 	}
+}
+
+// The gateway's position is that of its oldest gap, which times out at a barrier, long after its newest scrape has moved on.
+func TestBacklogDoesNotEndWhenTheOldestGapOfACatchUpTimesOut(t *testing.T) {
+	t.Parallel()
+	require.False(t, runSurveyHistory(t, "all-late", "random", 498).isRefused)
 }

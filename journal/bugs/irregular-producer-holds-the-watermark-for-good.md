@@ -23,7 +23,7 @@
 
 So no hold lasts for ever without a gain. `checkHoldEnds` asserts that in every round of every simulation, from the simulated writes and the watermark alone.
 
-That assertion was loosened once, in commit b9c21a9d, whose message does not say so. At first the age from which a gain counts could rise for only 100 s after a fault or a gain. It then failed for seed 498 of the random faults in `TestSurvey`: the watermark was 367 s old at that point, and 447 s old 90 minutes later, while it still admitted samples outside the window. I took that for an age that peaks later than 100 s and then falls slowly, and did not trace it. The age may now rise for 20 minutes after the last renewal, so a return from a later peak counts as a gain. The limits of 20 and 90 minutes did not change; the comment had said an hour.
+That assertion was loosened once, in commit b9c21a9d, whose message does not say so. At first the age from which a gain counts could rise for only 100 s after a fault or a gain. It then failed for seed 498 of the random faults in `TestSurvey`: the watermark was 367 s old at that point, and 447 s old 90 minutes later, while it still admitted samples outside the window. I took that for an age that peaks later than 100 s and then falls slowly, and did not trace it. The age could then rise for 20 minutes after the last renewal. That guess was wrong: the seed showed [a bug that refuses samples](backlog-ends-between-two-barriers.md), and the first version is restored.
 
 [The earlier design with one deadline](../late-series.md) failed for a backlog that comes newest first, and for a backoff that panedb does not see. The first rule covers both. The deadline only bounds the other mechanisms: ordinary late series renew it for their delay, so alone it would keep the watermark old for minutes after every fault.
 
