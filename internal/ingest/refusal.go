@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/budget"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/watermark"
@@ -65,6 +66,8 @@ type deliveryRecord struct {
 	totalTime time.Duration
 	// isImpaired is set if a leader has failed an attempt for a reason of its own, or has been slow to answer one.
 	isImpaired bool
+	// hasOverloadedLeader is set if a leader has had no room for an attempt.
+	hasOverloadedLeader bool
 	// unconfirmed has the shares that a failed call has left.
 	unconfirmed []*share
 }
@@ -72,6 +75,11 @@ type deliveryRecord struct {
 // isClusterFailure takes the error of a replyFailed. A series limit and the size of a command depend on the request.
 func isClusterFailure(err error) bool {
 	return !errors.Is(err, errSeriesInFlight) && !errors.Is(err, replica.ErrCommandTooLarge) && !errors.Is(err, partition.ErrMetadataFull)
+}
+
+// isOverload reports whether a node has refused a write because it has no room for it now.
+func isOverload(err error) bool {
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, budget.ErrExhausted) || errors.Is(err, replica.ErrOverloaded)
 }
 
 // hasOwnFailure reports whether a request that has failed after elapsed milliseconds would also fail on an idle and healthy
@@ -119,6 +127,10 @@ func (r *request) reportOutcome(err error) {
 		for index := range r.batch.Rows {
 			includeTimestamp(r.batch.Rows[index].Timestamp)
 		}
-		log.RecordRefusal(current.getKey(), oldest, current.startedAt, now)
+		if isOverload(err) || r.reservation.isUploadAborted() || r.deliveries.hasOverloadedLeader {
+			log.RecordOverload(current.getKey(), oldest, current.startedAt, now)
+		} else {
+			log.RecordRefusal(current.getKey(), oldest, current.startedAt, now)
+		}
 	}
 }

@@ -136,3 +136,30 @@ func TestForwardedWritesShareABoundedOverflow(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3<<20, memory.account.GetUsedBytes())
 }
+
+// The watermark gives up the senders of a node once it reports a request that has been refused for 20 minutes.
+func TestOverloadIsNotReportedAsABrokenNode(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		injectFault func(*testing.T, *testNode)
+		isBroken    bool
+	}{
+		"write memory": {injectFault: func(t *testing.T, node *testNode) {
+			otherWrites := reservation{memory: &node.service.memory}
+			require.NoError(t, otherWrites.Reserve(node.service.memory.getRequestLimit()))
+			t.Cleanup(otherWrites.release)
+		}},
+		"overloaded leader": {injectFault: func(_ *testing.T, node *testNode) { node.isOverloaded.Store(true) }},
+		"no commit":         {injectFault: func(_ *testing.T, node *testNode) { node.dropsCommands.Store(true) }, isBroken: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 1 << 20, Timeout: 2 * time.Second}}).nodes[0]
+			test.injectFault(t, node)
+			now := watermark.MonotonicNow()
+			node.partitions.GetRefusalLog().RecordOverload(watermark.RequestKey{}, 0, now-time.Hour.Milliseconds(), now)
+			require.Equal(t, http.StatusServiceUnavailable, node.writeSeries(newSeries(0, 1, "__name__", "m")).Code)
+			require.Equal(t, test.isBroken, summarizeRefusals(node.service, now).Duration >= 20*time.Minute.Milliseconds())
+		})
+	}
+}

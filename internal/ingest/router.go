@@ -116,6 +116,7 @@ func (r *request) recordFailures(ctx context.Context, shares []*share) (hasFailu
 			if ctx.Err() == nil {
 				share.route.lastErr = share.reply.err
 				r.deliveries.isImpaired = r.deliveries.isImpaired || isClusterFailure(share.reply.err)
+				r.deliveries.hasOverloadedLeader = r.deliveries.hasOverloadedLeader || isOverload(share.reply.err)
 			}
 		}
 	}

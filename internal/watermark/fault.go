@@ -57,7 +57,7 @@ func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 }
 
 // maxBlockedTime is for how long a request is protected that a node refuses which takes no other write either, unless
-// most producers lag. Such a node equals a dead one, which must not stop the watermark for good.
+// most producers lag, or an overload is the only cause. Such a node equals a dead one, which must not stop the watermark for good.
 const maxBlockedTime = 1_200_000
 
 // trackFaults records the faults of a round, and clears observation.Serving for an outage. A write that

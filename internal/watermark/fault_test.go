@@ -85,7 +85,7 @@ func (f *fleet) attemptWrite(s *queueSender, write Write) bool {
 	case f.clock < s.retryAt:
 		return false
 	case f.isOverloaded[s.id%4]:
-		f.refusals.RecordRefusal(key, 0, f.getNow(), f.getNow())
+		f.refusals.RecordOverload(key, 0, f.getNow(), f.getNow())
 	case f.save(write):
 		f.refusals.RecordCompletion(key, f.getNow(), f.getNow())
 		return true

@@ -167,11 +167,20 @@ func runOverloadOfOneSender(duration int64) *fleet {
 	return f
 }
 
-// The correct result is no refusal.
+// The overload also makes one write time out each minute, as a broken node does. The correct result is no refusal.
 func TestOverloadOfANodesOnlySenderForOverTwentyMinutesRefusesIt(t *testing.T) {
 	t.Parallel()
-	require.Empty(t, runOverloadOfOneSender(15*minute).refusedIDs)
-	require.True(t, runOverloadOfOneSender(35 * minute).refusedIDs[100], "unexpected pass")
+	f := newLiveFleet(8)
+	f.addQueueSender(queueSender{id: 100, interval: 15 * second, rate: 100, backoff: 5 * second})
+	f.run(2 * minute)
+	f.isOverloaded[0] = true
+	for range 35 {
+		f.refusals.RecordRefusal(RequestKey{ContentLength: 100}, 0, f.getNow(), f.getNow())
+		f.run(minute)
+	}
+	f.isOverloaded[0] = false
+	f.run(5 * minute)
+	require.True(t, f.refusedIDs[100], "unexpected pass")
 }
 
 // Alerts are evaluated at the watermark. The correct result is that those of the current producers do not wait.
@@ -180,8 +189,8 @@ func TestOverloadOfOneSenderStopsTheWatermarkOfCurrentProducers(t *testing.T) {
 	require.Greater(t, runOverloadOfOneSender(15*minute).maxAge, 5*minute, "unexpected pass")
 }
 
-// A third of the pushes of 24 producers are up to 200 s late, and none is queued. The cluster is down for 20 s of each
-// of 7 minutes. The correct result is at most 30 s from 3 minutes after the last outage.
+// A third of the pushes of 24 producers are up to 200 s late, and none is queued. From 40 s after their start, the cluster
+// is down for 20 s of each of 7 minutes. The correct result is at most 30 s from 3 minutes after the last outage.
 func TestRecurringOutagesHoldTheWatermarkForLatePushes(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(8)
@@ -199,4 +208,22 @@ func TestRecurringOutagesHoldTheWatermarkForLatePushes(t *testing.T) {
 	f.run(3 * minute)
 	require.Empty(t, f.refusedIDs)
 	require.Greater(t, f.maxAge, 30*second, "unexpected pass")
+}
+
+// The sender has loaded an hour of history into a new cluster, and then stays 20 minutes behind, beside 30 current producers.
+// The correct result is at most 30 s from the first minute on.
+func TestSenderOfHistoryThatStaysBehindHoldsANewClusterForALatenessWindow(t *testing.T) {
+	t.Parallel()
+	for _, hasFault := range []bool{false, true} {
+		f := newFleet()
+		f.addSenders(1, sender{interval: 15 * second, next: startClock - hour, skew: -20 * minute, speed: 1000})
+		f.addSenders(30, sender{interval: 15 * second, next: startClock, speed: 50})
+		if f.run(4 * minute); hasFault {
+			f.stopCluster(90 * second)
+		}
+		holdTime := f.runUntil(hour, func() bool { return f.getAge() <= 30*second })
+		t.Logf("current after %d s; fault: %t", f.getNow()/second, hasFault)
+		require.Greater(t, holdTime, minute, "unexpected pass")
+		require.LessOrEqual(t, holdTime, maxHoldTimeout+lateness+paneWidth)
+	}
 }

@@ -23,7 +23,7 @@ type Refusals struct {
 	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
 	Oldest int64
 	// Duration is the longest time from the first to the last refusal of one request, apart from those of RecordPostponement.
-	// It stays below maxBlockedTime on a node that takes other writes.
+	// It stays below maxBlockedTime on a node that takes other writes, or refuses them only for an overload.
 	Duration int64
 }
 
@@ -61,15 +61,31 @@ type RefusalLog struct {
 	recentUntil, newUntil, slowUntil int64
 	// servingUntil is laggingWindow after the last final reply, while there are requests.
 	servingUntil int64
+	// failingUntil is laggingWindow after the last RecordRefusal.
+	failingUntil int64
 }
 
 // GetMinTimestamp returns the oldest timestamp that was not too late at the last Summarize.
 func (l *RefusalLog) GetMinTimestamp() int64 { return l.minTimestamp.Load() }
 
+// refusalCause is why a request got 503.
+type refusalCause int
+
+const (
+	causeFailure refusalCause = iota
+	causeOverload
+	causePostponement
+)
+
 // RecordRefusal records a 503 at now for an attempt that began at startedAt. oldest is 0 if the
 // request was not decoded.
 func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64) {
-	l.recordRequest(key, oldest, startedAt, now, false)
+	l.recordRequest(key, oldest, startedAt, now, causeFailure)
+}
+
+// RecordOverload is RecordRefusal for a request for which this node or a leader has had no room. That shows no broken node.
+func (l *RefusalLog) RecordOverload(key RequestKey, oldest, startedAt, now int64) {
+	l.recordRequest(key, oldest, startedAt, now, causeOverload)
 }
 
 // RecordPostponement is RecordRefusal for a request that waits for the watermark to advance. The
@@ -78,14 +94,17 @@ func (l *RefusalLog) RecordPostponement(key RequestKey, oldest, startedAt, now i
 	if oldest != 0 {
 		oldest -= maxHoldTimeout // No time to return follows its acceptance, so the requests behind it need a margin.
 	}
-	l.recordRequest(key, oldest, startedAt, now, true)
+	l.recordRequest(key, oldest, startedAt, now, causePostponement)
 }
 
-func (l *RefusalLog) recordRequest(key RequestKey, oldest, startedAt, now int64, isPostponed bool) {
+func (l *RefusalLog) recordRequest(key RequestKey, oldest, startedAt, now int64, cause refusalCause) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if cause == causeFailure {
+		l.failingUntil = now + laggingWindow
+	}
 	request, isKnown := l.requests[key]
-	if isPostponed {
+	if cause == causePostponement {
 		l.slowUntil = now + recentRefusalAge
 	} else if l.recentUntil = now + recentRefusalAge; !isKnown || now-request.firstAt < maxHoldTimeout {
 		l.newUntil = l.recentUntil
@@ -97,7 +116,7 @@ func (l *RefusalLog) recordRequest(key RequestKey, oldest, startedAt, now int64,
 		}
 		request.firstAt, request.postponedAt = startedAt, startedAt
 	}
-	if isPostponed {
+	if cause == causePostponement {
 		request.postponedAt = now
 	}
 	if l.requests == nil {
@@ -171,7 +190,7 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 			summary.Merge(Refusals{Oldest: refused.oldest, Duration: refused.lastAt - refused.postponedAt})
 		}
 	}
-	if now < l.servingUntil {
+	if now < l.servingUntil || now >= l.failingUntil {
 		summary.Duration = min(summary.Duration, maxBlockedTime-1)
 	}
 	return summary

@@ -149,3 +149,26 @@ func TestRequestThatAServingNodeRefusesIsProtectedUntilAnOperatorMovesTheWaterma
 	f.blockSender(hour, 0)
 	require.LessOrEqual(t, f.maxAge, 30*second)
 }
+
+func TestOverloadOfANodesOnlySenderRefusesNoSample(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []int64{15 * minute, 35 * minute, 2 * hour} {
+		f := runOverloadOfOneSender(duration)
+		require.Empty(t, f.refusedIDs, "overload of %d s", duration/second)
+		require.LessOrEqual(t, f.getAge(), 30*second, "overload of %d s", duration/second)
+	}
+}
+
+func TestOperatorEndsTheWaitForAnOverloadedNode(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.addQueueSender(queueSender{id: 100, interval: 15 * second, rate: 100, backoff: 5 * second})
+	f.isOverloaded[0] = true
+	f.run(hour)
+	require.Equal(t, WaitRefusedRequest, f.machine.GetWait())
+	f.minWatermark = f.clock
+	f.run(maxHoldTimeout + 15*second)
+	f.maxAge = 0
+	f.run(hour)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
