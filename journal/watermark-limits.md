@@ -30,19 +30,18 @@ In each row the first history has a delayed sample that a current watermark woul
 | The rest of a backlog arrives in random order | A third of all scrapes are late | `TestManyLateScrapesProlongARecovery` |
 | A sender of history pauses | Its producers have ended without stale markers | `TestProducersThatEndedWithinHistoryYieldToACurrentMajority` in `target_test.go` |
 
-The proofs show that some wait is needed, and that any bound on it loses a sample in some history. The bounds themselves are choices, and the first two [are bugs](#bugs-that-these-proofs-do-not-cover) in part: 20 minutes for a minority whose node takes no write, 9 minutes for repeated faults, and 700 s for a minority to [start gaining](catch-ups.md). Without them, one bad request or dead host would stop all alerts for good. A request that an overload of a serving node refuses [has no bound](bugs/long-refusal-loses-a-minority.md); one that [fails by itself](bugs/own-failure-holds-the-watermark.md) holds nothing.
+The proofs show that some wait is needed, and that any bound on it loses a sample in some history. The bounds themselves are choices, and the first two [are bugs](#bugs-that-these-proofs-do-not-cover) in part: 20 minutes for a minority whose node takes no write and has a failure, 9 minutes for repeated faults, and 700 s for a minority to [start gaining](catch-ups.md). Without them, one bad request or dead host would stop all alerts for good. A request that only an overload refuses, or a serving node, [has no bound](bugs/long-refusal-loses-a-minority.md); one that [fails by itself](bugs/own-failure-holds-the-watermark.md) holds nothing.
 
 ## Bugs that these proofs do not cover
 
-A model's independent review found that five documented limits go beyond their proofs. They are open bugs, and no fix has been tried. The tests are expected failures in `known_test.go`.
+A model's independent review found that five documented limits go beyond their proofs. [One is fixed](bugs/overload-of-a-whole-node-loses-its-senders.md), except beside timeouts. The others are open bugs, and their tests are expected failures in `known_test.go`.
 
-| Bug | Why no proof covers it | Plan | Test |
+| Bug | Why no proof covers it | Attempt or plan | Test |
 |---|---|---|---|
-| A sender whose retries meet short outages for over 9 minutes loses samples | Nothing demands a current watermark while outages recur | Drop `isMostlyServing` for outages, and keep the 9 minutes only for faults in which every partition serves. A host that has died then stops the watermark until they end, which existing tests of freshness may forbid | `TestSenderWhoseRetriesMeetShortOutagesForOverNineMinutesIsRefused` |
-| A series that began in an outage is refused while its producer still catches up | The third refusal above holds only once every known backlog is complete | Keep the fault's hold while any producer still delivers samples from it. The watermark then stands during an ordered catch-up instead of following it | `TestUnseenSeriesIsRefusedWhileItsProducerCatchesUp` |
-| The senders of a healthy node lose samples if an overload refuses all its writes for over 20 minutes | Only a broken node equals a dead one | A probe of the node's own write path tells the two apart | `TestOverloadOfANodesOnlySenderForOverTwentyMinutesRefusesIt` |
-| One refused request stops all alerts | The proof covers the watermark, and not the alerts | Evaluate rules with current inputs beyond a held watermark | `TestOverloadOfOneSenderStopsTheWatermarkOfCurrentProducers` shows the watermark |
-| Advances of over 10 s make the watermark over 30 s old | There is no backlog, and no proof | Faster advances | None for the age |
+| A sender whose retries meet short outages for over 9 minutes loses samples | Nothing demands a current watermark while outages of the whole cluster recur | [Two attempts failed](bugs/retries-meet-short-outages.md) | `TestSenderWhoseRetriesMeetShortOutagesForOverNineMinutesIsRefused` |
+| A series that began in an outage is refused while its producer still catches up | The third refusal above holds only once every known backlog is complete | [One attempt failed](bugs/unseen-series-is-refused-during-a-catch-up.md) | `TestUnseenSeriesIsRefusedWhileItsProducerCatchesUp` |
+| One refused request stops all alerts | The proof covers the watermark, and not the alerts | Not tried: evaluate rules with current inputs beyond a held watermark | `TestOverloadOfOneSenderStopsTheWatermarkOfCurrentProducers` shows the watermark |
+| Advances of over 10 s make the watermark over 30 s old | There is no backlog, and no proof | Not tried: faster advances | None for the age |
 
 ## Clocks
 

@@ -28,3 +28,13 @@
 - **Test:** `TestSenderOfHistoryMayRunAtTheRateOfTheClock`.
 - **Cost:** a sender that loads history and then stays over a lateness window behind keeps a new cluster in the past for 700 s instead of 30.
 - **Left, with no attempt:** a pause of over 20 s beside a current majority equals a producer that has ended, for which `TestProducerThatEndedWithinHistoryDelaysACurrentFleetOnlyBriefly` demands a current watermark (`TestPauseOfASenderOfHistoryBesideACurrentMajorityRefusesIt`). A load that goes producer by producer gains nothing on the clock, so a wait for it would have no bound (`TestLongLoadOfHistoryByProducerIsRefusedBesideACurrentMajority`).
+
+## A sender that loads history and stays behind (open)
+
+This is the cost of the fix above.
+
+- **Found by:** a model's independent test, in one run on real nodes. A sender loads an hour of history into a new cluster and then stays 20 minutes behind, beside 30 current hosts. With faults from 100 to 290 s, the watermark was over 10 minutes old for all 560 s. On 518354f it was current after 60 s, and that sender was refused.
+- **In the simulator:** the watermark is current after 702 s, and after 1,031 s if an outage ends at 330 s. The sender is then refused.
+- **Cause:** a current majority ends the wait only a lateness window after the last gain, or after the time to return from the last fault.
+- **Failed:** a producer whose delay has been constant for 90 s yields to a current majority. The watermark is then current after 95 s. But a sender that runs at the clock's rate for 3 or 9 minutes and then speeds up loses its history, which it keeps today. The two histories are equal until it speeds up, so every shorter wait refuses some. The wait stays, since it ends by itself, and `POST /api/v1/admin/watermark` ends it at once.
+- **Test:** `TestSenderOfHistoryThatStaysBehindHoldsANewClusterForALatenessWindow` is an expected failure, and also bounds the wait.
