@@ -43,7 +43,7 @@ The documents still promise less than the contract here, with no proof or test:
 
 ## Seen once, and not traced
 
-- After the forced recovery of a paused survivor, some recorded names lacked 16 points.
+- After the forced recovery of a paused survivor, some recorded names lacked 16 points. It is [traced and fixed](bugs/forced-recovery-keeps-a-boundary-without-its-points.md) since.
 - `vmctl` imported 898 of 900 series in one run, and all in another.
 - Beside producers that are 9 minutes late, a rolling restart aged the watermark to 44 s, against 37 s on release 518354f.
 

@@ -145,6 +145,10 @@ func (f *fakePartitions) ListLagging(partition topology.PartitionID, _ tenant.ID
 	return f.get(partition).tracker.ListLagging(request, limit)
 }
 
+func (f *fakePartitions) GetLastBarrier(partition topology.PartitionID) topology.Epoch {
+	return f.get(partition).state.Get().Barrier
+}
+
 func (f *fakePartitions) Usage(topology.PartitionID) (series, diskBytes int64) { return 100, 1000 }
 
 func (f *fakePartitions) CutoffForSize(int64) int64 { return f.sizeCutoff }

@@ -31,6 +31,8 @@ type Partitions interface {
 	GetRefusalLog() *watermark.RefusalLog
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.
 	ListLagging(partition topology.PartitionID, tenantID tenant.ID, request watermark.Request, limit int) []watermark.LaggingProducer
+	// GetLastBarrier returns the newest epoch that the local replica has applied, or the zero value.
+	GetLastBarrier(partition topology.PartitionID) topology.Epoch
 	// Usage measures the local replica. It is called every few seconds for each partition led here.
 	Usage(partition topology.PartitionID) (series, diskBytes int64)
 	// CutoffForSize returns the retention cutoff that reduces all local replicas to maxBytes, or

@@ -13,7 +13,7 @@ import (
 var seriesDocumentKeys = []string{
 	replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument,
 	topology.TenantsEnabledDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument, topology.UnlistedTokensDocument, topology.MergeSwitchDocument,
-	topology.PodSwitchDocument,
+	topology.PodSwitchDocument, topology.LostEpochsDocument,
 }
 
 // newMember requires s.identity.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -67,6 +68,11 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 			return recovery, ErrNoCoordinator.Errorf("node %d did not confirm the removal; run the command again", id)
 		}
 	}
+	if epochs, isLoss := membership.FindLostEpochs(catalog, nodes, replies, request.Epoch.Number); isLoss {
+		if err := s.addLostEpochs(ctx, epochs); err != nil {
+			return recovery, err
+		}
+	}
 	for _, id := range nodes {
 		if err := s.submitCommand(ctx, metadata.Command{SetState: &metadata.SetState{Node: id, State: metadata.Lost, Force: true}}); err != nil {
 			return recovery, err
@@ -74,6 +80,17 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 	}
 	recovery.Applied = true
 	return recovery, nil
+}
+
+// addLostEpochs appends to topology.LostEpochsDocument. The local copy of that is the newest of any survivor.
+func (s *Service) addLostEpochs(ctx context.Context, epochs topology.EpochRange) error {
+	s.logger.Warn("a partition may have lost the samples of these epochs", "after", epochs.After, "through", epochs.Through)
+	previous, _ := s.GetDocument(topology.LostEpochsDocument)
+	value, err := json.Marshal(append(topology.ParseLostEpochs(previous), epochs))
+	if err != nil {
+		return err
+	}
+	return s.submitCommand(ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: topology.LostEpochsDocument, Value: value}})
 }
 
 // surveyNodes returns the newest catalog of any reachable node, and the replies of its nodes. The
@@ -126,6 +143,9 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 		group := membership.SurveyedGroup{
 			Group: status.Group, Voters: status.Voters, Replicas: listReplicas(status, catalog.Groups[status.Group].Replicas), MembershipVersion: status.MembershipVersion,
 			IsStuck: isAffected && (isWaiting || status.Leader == 0 || isLost(status.Leader)),
+		}
+		if status.Group != replica.MetadataGroup {
+			group.LastBarrier = s.config.Partitions.GetLastBarrier(status.Group.Partition()).Number
 		}
 		reply.Groups = append(reply.Groups, group)
 		if !request.Confirm || !isAffected {

@@ -99,3 +99,25 @@ func TestForcedRecoveryRepeatsNoBarrierOfTheLostReplicas(t *testing.T) {
 		require.Greater(t, state.Get().FirstBarrierAfterLoss, directive.Opened.Number, "partition %d", partition)
 	}
 }
+
+func TestForcedRemovalRecordsTheEpochsThatAPartitionLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.writeToAll()
+	c.requireWriteCount(1)
+	survivor := c.getNode(3)
+	c.crash(c.getNode(1), c.getNode(2))
+	state := &survivor.partitions.get(0).state
+	stale := state.Get()
+	newest := stale.Barrier.Number
+	stale.Barrier.Number = 1
+	state.Set(stale)
+
+	_, err := survivor.ForceRemoveNodes(c.ctx, []topology.NodeID{1, 2}, true)
+	require.NoError(t, err)
+	document, _ := survivor.GetDocument(topology.LostEpochsDocument)
+	lost := topology.ParseLostEpochs(document)
+	published, err := survivor.WaitEpoch(c.ctx, 0)
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true, true, false}, []bool{lost.Contains(1), lost.Contains(2), lost.Contains(newest), lost.Contains(published.Number)}, "%+v", lost)
+}

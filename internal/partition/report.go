@@ -38,6 +38,14 @@ func (s *Set) Load(partition topology.PartitionID) Load {
 	return Load{Stats: local.store.Stats(), AppliedSamples: local.appliedSamples.Load(), LateSamples: local.lateSamples.Load()}
 }
 
+// GetLastBarrier returns the newest epoch that a partition has applied.
+func (s *Set) GetLastBarrier(partition topology.PartitionID) topology.Epoch {
+	if local := s.findReplica(partition); local != nil {
+		return local.LastBarrier()
+	}
+	return topology.Epoch{}
+}
+
 // Usage returns the active series and the file sizes of a partition.
 func (s *Set) Usage(partition topology.PartitionID) (series, diskBytes int64) {
 	load := s.Load(partition)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,8 @@ type SurveyedGroup struct {
 	MembershipVersion uint64
 	// IsStuck is set if the replica waits for a lost node, or has a lost voter and no leader.
 	IsStuck bool
+	// LastBarrier is the number of the newest epoch that a partition's replica has applied. Earlier releases omit it.
+	LastBarrier uint64 `json:",omitempty"`
 }
 
 // Recovery describes what a forced removal does or would do.
@@ -60,7 +63,7 @@ func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]Survey)
 				continue
 			}
 			group := &groups[reported.Group]
-			group.IsStuck = group.IsStuck || reported.IsStuck
+			group.IsStuck, group.LastBarrier = group.IsStuck || reported.IsStuck, max(group.LastBarrier, reported.LastBarrier)
 			if reported.MembershipVersion > group.MembershipVersion {
 				group.Voters, group.Replicas, group.MembershipVersion = reported.Voters, reported.Replicas, reported.MembershipVersion
 			}
@@ -73,6 +76,21 @@ func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]Survey)
 func HasMetadataMajority(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]Survey) bool {
 	voters := mergeReplies(catalog, replies)[replica.MetadataGroup].Voters
 	return HasMajorityWithout(voters, ListSurvivors(voters, lost))
+}
+
+// FindLostEpochs returns the epochs through newest that a partition may lack without the lost nodes. isLoss is false if each has a majority without them.
+func FindLostEpochs(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]Survey, newest uint64) (epochs topology.EpochRange, isLoss bool) {
+	partitions := mergeReplies(catalog, replies)[1:]
+	for _, group := range partitions {
+		newest = max(newest, group.LastBarrier)
+	}
+	epochs = topology.EpochRange{After: newest, Through: newest}
+	for _, group := range partitions {
+		if !HasMajorityWithout(group.Voters, lost) {
+			epochs.After, isLoss = min(epochs.After, cmp.Or(group.LastBarrier, newest)), true
+		}
+	}
+	return epochs, isLoss
 }
 
 // AssessRecovery states what removing the lost nodes may lose, or why it cannot be done.

@@ -51,6 +51,8 @@ type recordingMarkers struct {
 	liveTimes map[string]int64
 	// start has the markers that a restored backup stands for.
 	start ruleset.StartDocument
+	// lossCount is the length of the topology.LostEpochs that boundaries reflects.
+	lossCount int
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -123,14 +125,14 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 	isUsable := func(markers *recordingMarkers) bool {
 		return markers.isCurrent(published) && markers.epoch.Number >= min(s.deletions.getValue().BoundaryEpoch, published.Number)
 	}
-	if markers := s.markers.Load(); isUsable(markers) {
+	if markers := s.getCachedMarkers(); isUsable(markers) {
 		return markers, nil
 	}
 	if err := s.markerReads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.markerReads.Release(1)
-	if markers := s.markers.Load(); isUsable(markers) {
+	if markers := s.getCachedMarkers(); isUsable(markers) {
 		return markers, nil
 	}
 	return s.readMarkers(ctx, published)
@@ -146,7 +148,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 			return nil, err
 		}
 		stored = ruleeval.MergeSeries(older, stored)
-		markers := newRecordingMarkers(set, published, stored)
+		markers := newRecordingMarkers(set, published, stored, s.getLostEpochs())
 		keys := markers.listOverdueKeys(set, selection.MinTime)
 		if len(keys) == 0 {
 			s.markers.Store(markers)
@@ -170,10 +172,10 @@ func (m *recordingMarkers) listOverdueKeys(set *ruleset.Set, minTime int64) (key
 	return keys
 }
 
-func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored []summary.Series) *recordingMarkers {
+func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored []summary.Series, lost topology.LostEpochs) *recordingMarkers {
 	markers := &recordingMarkers{
 		epoch: published.Epoch, boundaries: map[string]summary.Series{}, sizes: map[string]summary.Series{}, failedSteps: map[string][]int64{},
-		firstCheckedTimes: map[string]int64{}, checkedTimes: map[string]int64{}, irregularTimes: map[string]int64{}, liveTimes: map[string]int64{}, start: set.Start,
+		firstCheckedTimes: map[string]int64{}, checkedTimes: map[string]int64{}, irregularTimes: map[string]int64{}, liveTimes: map[string]int64{}, start: set.Start, lossCount: len(lost),
 	}
 	for name, recorded := range set.Recordings {
 		markers.liveTimes[name], markers.irregularTimes[name] = getLiveTime(set.Start, recorded, published), set.Start.Names[name].IrregularTime
@@ -182,7 +184,7 @@ func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored 
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleeval.RuleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case BoundaryMetric:
-			markers.boundaries[key] = series
+			markers.boundaries[key] = omitLostBoundaries(series, lost)
 		case SizeMetric:
 			markers.sizes[key] = series
 		case failedMetric:

@@ -42,6 +42,8 @@ type recorder struct {
 	// Every query from now on uses markers newer than expiredMarkers. Through their checked times, it
 	// cannot mistake a recorded point for a client's sample. recentMarkers replace them once they expire.
 	expiredMarkers, recentMarkers *recordingMarkers
+	// lossCount is the length of the topology.LostEpochs that the boundaries of the owned names reflect.
+	lossCount int
 }
 
 // ownedRecording is the state of a recorded name on its evaluating node.
@@ -202,6 +204,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 // A name that is not due because of checkErr is returned with that error.
 func (s *Service) listStoreRequests(ctx context.Context, published topology.Published, checkErr error) (requests []*storeRequest) {
 	assigned, bytes, maxBytes := s.assignRecordings(), int64(0), s.Config.MemoryLimit/storeMemoryDivisor
+	s.discardLostBoundaries(assigned)
 	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.boundary, b.boundary) })
 	for _, owned := range assigned {
 		if published.Watermark < owned.retryAt {
@@ -218,7 +221,7 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 			continue
 		}
 		// Another node can have stored the name while this one was paused, and the inputs of those steps can be deleted since.
-		if markers := s.markers.Load(); markers != nil {
+		if markers := s.getCachedMarkers(); markers != nil {
 			owned.boundary = max(owned.boundary, markers.getStoredTime(owned.Name, math.MaxUint64))
 		}
 		if request.after = owned.boundary; isHistory(s.GetRuleSet().Start, getLiveTime(s.GetRuleSet().Start, owned.Recording, published), request.after) {
@@ -250,7 +253,7 @@ func (r *storeRequest) estimateBytes() int64 {
 
 // loadBoundary continues from the name's marker. If there is none, it makes request write one at the name's start.
 func (s *Service) loadBoundary(ctx context.Context, published topology.Published, request *storeRequest) {
-	markers := s.markers.Load()
+	markers := s.getCachedMarkers()
 	if markers == nil || markers.epoch.Number < published.Number {
 		markers, request.err = s.readMarkers(ctx, published)
 	}
@@ -407,7 +410,8 @@ func (s *Service) saveBoundaries(ctx context.Context, computedAt topology.Publis
 		marker := ruleeval.NewMarker(BoundaryMetric, request.Name, request.through, float64(published.Number))
 		markers, through = append(markers, summary.Series{Labels: marker.Labels, Timestamps: []int64{marker.Timestamp}, Values: []float64{marker.Value}}), max(through, request.through)
 	}
-	if err == nil && s.savePoints(ctx, markers, true, s.newLimitCheck(computedAt, through, requests...)) == nil {
+	// After a forced recovery, the points of these requests or of earlier ones may be lost.
+	if err == nil && len(s.getLostEpochs()) == s.recorder.lossCount && s.savePoints(ctx, markers, true, s.newLimitCheck(computedAt, through, requests...)) == nil {
 		for _, request := range requests {
 			request.boundary = request.through
 		}

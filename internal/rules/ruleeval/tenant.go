@@ -21,14 +21,14 @@ func (s *Environment) WithTenant(ctx context.Context) context.Context {
 	return tenant.NewContext(ctx, s.Config.Tenant)
 }
 
-// tenantCluster has the documents of one tenant, and the cluster's topology.DeltaIndex.
+// tenantCluster has the documents of one tenant, and the cluster's topology.DeltaIndex and topology.LostEpochs.
 type tenantCluster struct {
 	Cluster
 	id tenant.ID
 }
 
 func (c tenantCluster) GetDocument(key string) (value []byte, changed <-chan struct{}) {
-	if key != topology.DeltaNamesDocument && key != topology.DeltaMarkersDocument {
+	if key != topology.DeltaNamesDocument && key != topology.DeltaMarkersDocument && key != topology.LostEpochsDocument {
 		key = QualifyKey(c.id, key)
 	}
 	return c.Cluster.GetDocument(key)
