@@ -27,6 +27,19 @@ A peer that cannot write its record, or whose key is in its data directory, has 
 
 **Cost:** one command at the first start of a cluster whose key directory is read-only. A new file format, and a field in the probe's reply that earlier releases ignore.
 
+## The loss of the records too
+
+No system can prevent this and keep two documented behaviors: listed peers found a cluster by themselves, and other nodes join it without a change to those peers. Take a first start, and a start after growth and the loss of all that the peers can write, while the other members are down. Files, flags and messages are equal in both. The first behavior founds in the first, and so in the second. The second behavior keeps the growth out of the flags, which are all that remains.
+
+Two attempts each gave up one of them, and were built and run against two scripts that found and grow a cluster as documented. Neither was kept:
+
+| Attempt | Result |
+|---|---|
+| A record on the file system of the data directory counts as none, so founding needs `panedb init` | Neither first start was ready after 120 s. Every machine with one disk meets it, and it still misses the loss of a machine with two |
+| A member admits only nodes in its `--initial-peers` | Neither cluster had grown after 120 s. Each added node would need a restart of all others |
+
+The shipped deployments already give up the first behavior, through their read-only key directory.
+
 ## Other addresses
 
 The record is named after the peer address, so peers that returned empty at other addresses missed it (from a model's reading). It now holds the path of the data directory too. A founder that finds another record with its path and with unlisted members waits for `--join` or `panedb init`. It does not join those members by itself: machines can share a key directory and a path, and so a new cluster could join an unrelated one.
