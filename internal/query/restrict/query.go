@@ -35,6 +35,9 @@ func (f Filter) ApplyToQuery(text string, maxBytes int) (string, error) {
 		return "", compiler.ErrInvalidQuery.Errorf("%w", err)
 	}
 	w := queryWriter{filter: f, source: text, maxBytes: maxBytes}
+	if len(f) > 1 {
+		w.groupListStarts = findGroupListStarts(text)
+	}
 	if len(f) > 0 {
 		w.writeNode(root)
 	}
@@ -50,11 +53,27 @@ type queryWriter struct {
 	filter   Filter
 	source   string
 	maxBytes int
+	// groupListStarts has the positions of source at which a parenthesis would open the labels of group_left or group_right.
+	groupListStarts map[posrange.Pos]bool
 	// position is the first byte of source that has not been copied or replaced.
 	position    posrange.Pos
 	output      strings.Builder
 	err         error
 	roundsTwice bool
+}
+
+func findGroupListStarts(text string) map[posrange.Pos]bool {
+	starts, lexer, followsModifier := map[posrange.Pos]bool{}, parser.Lex(text), false
+	var item parser.Item
+	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+		if item.Typ == parser.COMMENT {
+			continue
+		} else if followsModifier {
+			starts[item.Pos] = true
+		}
+		followsModifier = item.Typ == parser.GROUP_LEFT || item.Typ == parser.GROUP_RIGHT
+	}
+	return starts
 }
 
 func (w *queryWriter) copySource(end posrange.Pos) {
@@ -83,6 +102,9 @@ func (w *queryWriter) writeNode(node parser.Node) {
 	span, separator := node.PositionRange(), "("
 	if node == selector {
 		span.End = w.findSelectorEnd(selector)
+	}
+	if w.groupListStarts[span.Start] {
+		separator = "() ("
 	}
 	w.copySource(span.Start)
 	for _, added := range w.filter {

@@ -55,6 +55,19 @@ func TestLongEqualitiesAreNotCompiled(t *testing.T) {
 	require.Len(t, NewFilter(Filter{long, {labels.MustNewMatcher(labels.MatchRegexp, "query", "b+")}}), 2)
 }
 
+func TestUnionAfterAGroupModifierIsNoLabelList(t *testing.T) {
+	filter := Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "1")}, {labels.MustNewMatcher(labels.MatchEqual, "b", "2")}}
+	for _, modifier := range []string{"group_left", "GROUP_RIGHT # (\n", "group_left()", "group_left(group_right)"} {
+		for _, operand := range []string{"y", "rate(y[1m]) ^ 2", "-y", "sum(y)"} {
+			restricted, err := filter.ApplyToQuery("x / on (group_left) "+modifier+" "+operand, 1<<16)
+			require.NoError(t, err)
+			root, err := compiler.Parser().ParseExpr(restricted)
+			require.NoError(t, err, restricted)
+			require.Len(t, parser.ExtractSelectors(root.(*parser.BinaryExpr).RHS), 2, restricted)
+		}
+	}
+}
+
 func TestUnionRepeatsAllModifiersOfASelector(t *testing.T) {
 	filter := Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "1")}, {labels.MustNewMatcher(labels.MatchEqual, "b", "2")}}
 	formatQuery := func(text string) string {
