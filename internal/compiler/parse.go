@@ -95,7 +95,38 @@ func parseExpression(text string) (parser.Expr, error) {
 	for _, selector := range listSelectors(root) {
 		sharePatterns(selector.LabelMatchers, compiled)
 	}
+	cloneStrings(root)
 	return root, nil
+}
+
+// cloneStrings replaces the parser's substrings, each of which would keep the whole text in a cache that counts only its length.
+func cloneStrings(node parser.Node) {
+	cloneAll := func(names []string) {
+		for index, name := range names {
+			names[index] = strings.Clone(name)
+		}
+	}
+	switch node := node.(type) {
+	case *parser.VectorSelector:
+		node.Name = strings.Clone(node.Name)
+		for _, matcher := range node.LabelMatchers {
+			if matcher.Name = strings.Clone(matcher.Name); matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
+				matcher.Value = strings.Clone(matcher.Value)
+			}
+		}
+	case *parser.StringLiteral:
+		node.Val = strings.Clone(node.Val)
+	case *parser.AggregateExpr:
+		cloneAll(node.Grouping)
+	case *parser.BinaryExpr:
+		if node.VectorMatching != nil {
+			cloneAll(node.VectorMatching.MatchingLabels)
+			cloneAll(node.VectorMatching.Include)
+		}
+	}
+	for child := range parser.ChildrenIter(node) {
+		cloneStrings(child)
+	}
 }
 
 // sharePatterns replaces the patterns of matchers by cached ones, and placeholders by the elements of compiled.
@@ -109,7 +140,7 @@ func sharePatterns(matchers, compiled []*labels.Matcher) {
 			index, _ := strconv.Atoi(matcher.Value[1:])
 			shared = compiled[index]
 		} else if !found {
-			shared = cacheMatcher(new(*matcher))
+			shared = cacheMatcher(labels.MustNewMatcher(labels.MatchRegexp, "", strings.Clone(matcher.Value))) // The parser has compiled it.
 		}
 		matchType, name := matcher.Type, matcher.Name
 		*matcher = *shared

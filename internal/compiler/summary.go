@@ -85,6 +85,16 @@ func (s Summary) Equal(other Summary) bool {
 		s.K == other.K && slices.Equal(s.Grouping, other.Grouping)
 }
 
+// MeasureTextBytes returns the memory of Local and Grouping.
+func (s Summary) MeasureTextBytes() int {
+	const stringHeaderBytes = 16
+	bytes := len(s.Local)
+	for _, name := range s.Grouping {
+		bytes += stringHeaderBytes + len(name)
+	}
+	return bytes
+}
+
 func (s Summary) hasWholeRows() bool { return s.Merge == MergeRows && len(s.Grouping) == 0 }
 
 // String returns s in PromQL-like notation, for people.

@@ -253,7 +253,7 @@ func (g *Graph) registerRequest(request Request, previous usage, isKept bool) *a
 func measurePlan(plan *compiler.Node) (bytes int64) {
 	const bytesPerCharacter = 12
 	plan.Walk(func(member *compiler.Node) {
-		if length := len(member.Summary.Local); length > nodeOverheadBytes {
+		if length := member.Summary.MeasureTextBytes(); length > nodeOverheadBytes {
 			bytes += bytesPerCharacter * int64(length)
 		}
 	})
@@ -371,6 +371,9 @@ func (g *Graph) countBytes(counted *answer) {
 		member.countedBytes = bytes
 	}
 	bytes := nodeOverheadBytes + counted.planBytes + counted.version.Load().bytes + cmp.Or(counted.olderVersion.Load(), emptyVersion).bytes
+	if query := counted.lastRequest.Query; query != nil {
+		bytes += int64(cap(query.Encode()))
+	}
 	g.account.Add(addedBytes + bytes - counted.countedBytes)
 	counted.countedBytes = bytes
 }

@@ -27,6 +27,6 @@ func (e *Evaluator) getExpression(summary compiler.Summary) (*expression, error)
 	}
 	const bytesPerExpression, bytesPerCharacter = 2048, 32
 	result := &expression{Expression: compiled}
-	e.expressions.Put(fingerprint, result, int64(bytesPerExpression+bytesPerCharacter*len(summary.Local)))
+	e.expressions.Put(fingerprint, result, int64(bytesPerExpression+bytesPerCharacter*summary.MeasureTextBytes()))
 	return result, nil
 }

@@ -106,7 +106,7 @@ func (e *estimator) getProfile(target compiler.Summary) *profile {
 		}
 		return list
 	})
-	e.profiles.Put(fingerprint, p, int64(1024+8*len(target.Local)))
+	e.profiles.Put(fingerprint, p, int64(1024+8*target.MeasureTextBytes()))
 	return p
 }
 

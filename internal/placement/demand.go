@@ -122,7 +122,7 @@ func (d *demand) isActive(now time.Time) bool {
 	return now.Sub(d.readAt).Seconds() < max(minIdleTime.Seconds(), 3*d.squaredSeconds/max(d.seconds, 1))
 }
 
-func (d *demand) getBytes() int64 { return int64(512 + len(d.last.Summary.Local)) }
+func (d *demand) getBytes() int64 { return int64(512 + d.last.Summary.MeasureTextBytes()) }
 
 // demandSet holds the demands of one node. It is safe for concurrent use.
 type demandSet struct {

@@ -78,7 +78,7 @@ func (s *Service) getDescriptor(summary compiler.Summary) *descriptor {
 		}
 	}
 	const overheadBytes = 1024
-	s.descriptors.Put(fingerprint, d, int64(2*len(summary.Local)+overheadBytes))
+	s.descriptors.Put(fingerprint, d, int64(2*summary.MeasureTextBytes()+overheadBytes))
 	return d
 }
 

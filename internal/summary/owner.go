@@ -296,7 +296,7 @@ func (t *tileSet) publishState(err error) {
 	const overheadBytes = 1024
 	bytes, _ := t.history.Bytes()
 	t.epoch, t.panes, t.groupCount = t.history.Epoch(), t.history.ListPanes(), t.history.CountRows()
-	t.bytes = int64(bytes+len(t.summary.Local)+overheadBytes) + t.views.bytes.Load()
+	t.bytes = int64(bytes+t.summary.MeasureTextBytes()+overheadBytes) + t.views.bytes.Load()
 	t.notifyWaiters(err)
 }
 

@@ -98,7 +98,7 @@ func (s selectedSet) getView(d *descriptor) *cell.View {
 	view := s.history.NewView(cell.Projection{
 		Filter: s.derivation.Filter, Regroup: s.derivation.Regroup, Grouping: d.summary.Grouping, Without: d.summary.Without, K: d.summary.K, Panes: s.derivation.Panes,
 	})
-	cached = &cachedView{view, d.summary, int64(len(d.summary.Local) + view.MeasureBytes()), now}
+	cached = &cachedView{view, d.summary, int64(d.summary.MeasureTextBytes() + view.MeasureBytes()), now}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.views[d.fingerprint] = cached
