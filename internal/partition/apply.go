@@ -209,6 +209,19 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	if write.flags&store.BypassLateness == 0 {
 		r.observeProgress(scratch, hasStaleMarkers)
 	}
+	if hasStaleMarkers {
+		r.acceptRepeatedMarkers(write, scratch.outcomes)
+	}
+}
+
+// acceptRepeatedMarkers makes a stale marker a duplicate of a stored one of the other type: Prometheus stores a histogram where it forwards a float.
+// It follows every change of the replica, so that only the result of the write differs from that of an earlier release.
+func (r *Replica) acceptRepeatedMarkers(write *writeCommand, outcomes []store.Outcome) {
+	for index, outcome := range outcomes {
+		if timestamp := write.timestamps[index]; outcome == store.Conflict && write.isStaleMarker(index) && len(r.store.ListStaleMarkers(write.references[index], timestamp, timestamp)) > 0 {
+			outcomes[index] = store.Duplicate
+		}
+	}
 }
 
 // prefetchSeries sets scratch.idWords, and overlaps the cache misses of the first series of each.

@@ -112,6 +112,23 @@ func TestApplyDecidesDuplicatesThenConflictsThenLateness(t *testing.T) {
 	require.EqualValues(t, 1, local.set.Load(testPartition).LateSamples)
 }
 
+func TestStaleMarkersOfBothTypesAreDuplicates(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	applyHistogram := func(offset int64, sum float64) any {
+		samples := newSamples(0, testSample{"a", offset, 0})
+		samples.Histograms = []*histogram.FloatHistogram{{Sum: sum}}
+		var encoder WriteEncoder
+		return applyCommand(local, encoder.Encode(&samples, encoder.FindNewSeries(local, &samples)))
+	}
+	require.Nil(t, applySamples(local, testSample{"a", 1, staleMarker}, testSample{"a", 2, 20}))
+	require.Nil(t, applyHistogram(3, staleMarker))
+	require.Nil(t, applyHistogram(1, staleMarker))
+	require.Nil(t, applySamples(local, testSample{"a", 3, staleMarker}))
+	for _, result := range []any{applyHistogram(1, 0), applyHistogram(2, staleMarker), applySamples(local, testSample{"a", 2, staleMarker}), applySamples(local, testSample{"a", 3, 30})} {
+		require.Equal(t, []store.Outcome{store.Conflict}, result.(*WriteResult).Outcomes)
+	}
+}
+
 func TestCommandsEncodedConcurrentlyShareNewSeries(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
 	require.Nil(t, applySamples(local, testSample{"a", 1, 1}))
