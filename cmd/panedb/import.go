@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,6 +27,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 	progress, stopPrinter := startProgressPrinter()
 	result, err := backfill.Import(ctx, client, backfill.Options{Paths: c.Paths, StateFile: c.StateFile, ExternalLabels: c.ExternalLabel}, progress)
 	stopPrinter()
+	if result.Warning != "" {
+		fmt.Fprintln(os.Stderr, "Warning:", result.Warning)
+	}
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type Result struct {
 	// SampleCount excludes the SkippedUnitCount units that an earlier run had finished.
 	SampleCount                 int64
 	UnitCount, SkippedUnitCount int
+	// Warning, unless it is empty, says which samples cannot be queried yet.
+	Warning string
 }
 
 // Options configure an import.

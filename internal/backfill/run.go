@@ -40,9 +40,11 @@ func importTenants(ctx context.Context, runs []*tenantRun, result *Result) (mayH
 		}
 	}
 	for _, run := range runs {
-		if mayHaveLostSamples, err := run.uploader.Finish(ctx, run.state.newestTime); mayHaveLostSamples || err != nil {
+		mayHaveLostSamples, warning, err := run.uploader.Finish(ctx, run.state.newestTime)
+		if mayHaveLostSamples || err != nil {
 			return mayHaveLostSamples, err
 		}
+		result.Warning = cmp.Or(result.Warning, warning)
 	}
 	var failures []error
 	for _, run := range runs {

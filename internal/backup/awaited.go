@@ -30,6 +30,8 @@ type awaitedSenders struct {
 	watermark.Restore
 	// Producers, unless it is empty, has all of the backup's. The wait ends early once they have resumed.
 	Producers []uint64 `json:"producers,omitempty"`
+	// ImportedTimes holds the newest imported timestamp after ResumeTime of each of those.
+	ImportedTimes map[uint64]int64 `json:"importedTimes,omitempty"`
 }
 
 // estimateSenders is for a backup that does not state a ResumeTime. An idle watermark is up to half a lateness window after the last sample.

@@ -167,7 +167,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 		err = pages.flush()
 	}
 	if err == nil && refusal != nil {
-		err = s.finishImport(ctx, options, newestTime)
+		_, err = s.finishImport(ctx, options, newestTime)
 	} else if err == nil {
 		err = s.finishLines(ctx, options, oldestTime, newestTime)
 	}
@@ -193,7 +193,8 @@ func (s *Service) finishLines(ctx context.Context, options restoreOptions, oldes
 		}
 		oldestTime = min(oldestTime, extent.OldestTime)
 	}
-	if err := s.finishImport(ctx, options, newestTime); err != nil {
+	newestTime, err := s.finishImport(ctx, options, newestTime)
+	if err != nil {
 		return err
 	}
 	if oldestTime >= max(newestTime, s.config.Coordinator.GuessEpoch().Watermark)+topology.PaneWidth-s.config.Coordinator.GetMinRetention().Milliseconds() {

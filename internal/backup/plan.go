@@ -112,20 +112,23 @@ func (s *Service) serveFinish(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.finishImport(r.Context(), restoreOptions{skipsHistory: skipsHistory != 0, restoreID: restoreID}, newestTime)
+	return s.finishImport(r.Context(), restoreOptions{skipsHistory: skipsHistory != 0, restoreID: restoreID}, newestTime)
 }
 
-func (s *Service) finishImport(ctx context.Context, options restoreOptions, newestTime int64) (err error) {
+// finishImport returns the time that the watermark will reach, which is at most newestTime.
+func (s *Service) finishImport(ctx context.Context, options restoreOptions, newestTime int64) (_ int64, err error) {
 	if options.skipsHistory && newestTime > 0 {
 		err = s.config.Rules.SkipHistory(ctx, newestTime, newestTime)
 	}
 	if err == nil && options.restoreID != 0 {
 		err = s.config.Rules.FinishRestore(ctx, options.restoreID)
+	} else if err == nil {
+		newestTime, err = s.limitImportEnd(ctx, newestTime)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return s.raiseHistoryEnd(ctx, newestTime)
+	return newestTime, s.raiseHistoryEnd(ctx, newestTime)
 }
 
 // fetchPlan fails at once for a wrong address or token.
@@ -151,7 +154,7 @@ func (s *session) sendBegin(ctx context.Context, request beginRequest) (isAdopte
 }
 
 // sendFinish returns an epoch with every sample sent so far, whose watermark has reached
-// newestTime or, if that is earlier, the cluster's clock at the call.
+// newestTime or, if that is earlier, the cluster's clock at the call or the result of limitImportEnd.
 func (s *session) sendFinish(ctx context.Context, options restoreOptions, newestTime int64) (epoch epochInfo, err error) {
 	s.progress.StartStage("waiting for the watermark", 1)
 	if epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0}); err != nil {
@@ -159,8 +162,12 @@ func (s *session) sendFinish(ctx context.Context, options restoreOptions, newest
 	}
 	parameters := options.formatParameters()
 	parameters["newest_time"] = min(newestTime, epoch.Clock)
-	if _, err = s.send(ctx, http.MethodPost, finishPath, parameters, nil); err == nil && epoch.Watermark < parameters["newest_time"] {
-		epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": parameters["newest_time"]})
+	end := parameters["newest_time"] // A node of an earlier release returns no data.
+	err = s.retry(ctx, func(ctx context.Context) error {
+		return s.client.Call(ctx, http.MethodPost, finishPath, formatIntegers(parameters), &end)
+	})
+	if err == nil && epoch.Watermark < end {
+		epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": end})
 	}
 	return epoch, err
 }

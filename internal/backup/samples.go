@@ -456,6 +456,11 @@ func (r *sampleRun) describeHiddenSamples(epoch epochInfo) string {
 	if r.oldestTime == math.MaxInt64 || end <= max(r.maxProgress, epoch.Watermark) {
 		return ""
 	}
+	return formatHiddenSamples(epoch, end)
+}
+
+// formatHiddenSamples returns the warning for saved samples from the watermark of epoch to end.
+func formatHiddenSamples(epoch epochInfo, end int64) string {
 	return fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
 		"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
 }

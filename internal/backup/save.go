@@ -169,6 +169,9 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, opti
 	if err == nil {
 		err = s.config.Rules.MarkImportedSamples(ctx, samples)
 	}
+	if err == nil && options.isImport {
+		err = s.raiseImportedTimes(ctx, samples)
+	}
 	if err != nil {
 		return err
 	} else if !options.hasWholeRuns {

@@ -47,7 +47,7 @@ import (
 //	POST plan
 //	POST begin     the body is a beginRequest
 //	POST restore   those of restoreOptions; the body is a page
-//	POST finish    newest_time, skips_history, restore_id
+//	POST finish    newest_time, skips_history, restore_id; the reply is the time that the watermark will reach
 //	POST layout
 //	POST update    the body is a clusterUpdate
 //	POST claim     the body is a claimRequest

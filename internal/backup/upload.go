@@ -160,11 +160,14 @@ func (u *Uploader) sendSeries(ctx context.Context, coverage Coverage, read func(
 	return cmp.Or(err, refusal)
 }
 
-// Finish returns when queries show the samples up to newestTime, or up to the cluster's clock.
+// Finish returns when queries show the samples up to newestTime, or up to the cluster's clock. It returns a warning instead if the senders of a restored backup are awaited.
 // mayHaveLostSamples reports a forced recovery since Begin, or another cluster at the address.
-func (u *Uploader) Finish(ctx context.Context, newestTime int64) (mayHaveLostSamples bool, err error) {
+func (u *Uploader) Finish(ctx context.Context, newestTime int64) (mayHaveLostSamples bool, warning string, err error) {
 	epoch, err := u.sendFinish(ctx, u.options, newestTime)
-	return epoch.ClusterID != u.epoch.ClusterID || epoch.formatRecoveries() != u.epoch.formatRecoveries(), err
+	if end := min(newestTime, u.epoch.Clock); err == nil && epoch.Watermark < end {
+		warning = formatHiddenSamples(epoch, end)
+	}
+	return epoch.ClusterID != u.epoch.ClusterID || epoch.formatRecoveries() != u.epoch.formatRecoveries(), warning, err
 }
 
 // CheckRetention follows the Finish of all tenants, which share the watermark. It returns

@@ -91,6 +91,37 @@ func TestCurrentSampleAfterARestoreRefusesNoBacklog(t *testing.T) {
 	require.Contains(t, s.queryTenant(target, "blue", "count_over_time(up[1h])", now), `"161"`)
 }
 
+// The gap since a backup is imported for one job, and then for the other, or its sender delivers it.
+func TestImportAfterARestoreRefusesNoBacklog(t *testing.T) {
+	t.Parallel()
+	s, options, now := newSite(t), map[string]any{"partitions": 2}, time.Now().UnixMilli()/minute*minute
+	source, end := s.startCluster(1, options), now-30*minute
+	s.writeText(source, "blue", formatScrapes(`up{job="a"}`, end-5*minute, end)+formatScrapes(`up{job="b"}`, end-5*minute, end))
+	s.queryTenant(source, "blue", "up", end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	importGap := func(target *localcluster.Cluster, job string) string {
+		var text strings.Builder
+		for timestamp := end; timestamp <= now; timestamp += minute / 4 {
+			fmt.Fprintf(&text, "up{job=%q} 1 %d\n", job, timestamp/1000)
+		}
+		path := harness.WriteFile(t, "gap.om", text.String()+"# EOF\n")
+		return s.requireCommand(target, "import", path, "--tenant", "blue", "--state-file", path+".state")
+	}
+	for _, hasSender := range []bool{true, false} {
+		target := s.startCluster(1, options)
+		s.requireCommand(target, "restore", s3Target)
+		output := importGap(target, "a")
+		if hasSender {
+			s.writeText(target, "blue", formatScrapes(`up{job="b"}`, end, now+1))
+			harness.AdvanceWatermark(t, target, now)
+		} else {
+			require.NotContains(t, importGap(target, "b"), "Warning")
+		}
+		require.Contains(t, output, "/api/v1/admin/watermark?time=")
+		require.Contains(t, s.queryTenant(target, "blue", "sum(count_over_time(up[1h]))", now), `"282"`)
+	}
+}
+
 // The watermark of the source waits for a sender of one tenant, and those of another are ahead.
 func TestRestoredWatermarkAcceptsTheSenderThatTheSourceAwaited(t *testing.T) {
 	t.Parallel()
