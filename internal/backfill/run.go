@@ -46,9 +46,16 @@ func importTenants(ctx context.Context, runs []*tenantRun, result *Result) (mayH
 		}
 		result.Warning = cmp.Or(result.Warning, warning)
 	}
+	if len(runs) == 0 {
+		return false, nil
+	}
+	sizeCutoff, err := runs[0].uploader.MeasureSizeCutoff(ctx)
+	if err != nil {
+		return false, err
+	}
 	var failures []error
 	for _, run := range runs {
-		err := run.uploader.CheckRetention(ctx, run.oldestTime)
+		err := run.uploader.CheckRetention(ctx, run.oldestTime, sizeCutoff)
 		if err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
 			return false, err
 		}

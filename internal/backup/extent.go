@@ -94,9 +94,12 @@ func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent stor
 	return extent, err
 }
 
-// checkRetention returns ErrSamplesRefused if the sample at oldestTime has expired at epoch. A
-// cluster without a watermark accepts samples of any age, and expires them when it gets one.
-func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime int64) error {
+// checkRetention returns ErrSamplesRefused if the sample at oldestTime has expired at epoch, or precedes the result of measureSizeCutoff.
+// A cluster without a watermark accepts samples of any age, and expires them when it gets one.
+func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime, sizeCutoff int64) error {
+	if sizeCutoff != 0 && sizeCutoff > oldestTime {
+		return ErrSamplesRefused.Errorf("the samples before %s exceed the cluster's --retention-size, and expire; raise it", formatTime(sizeCutoff))
+	}
 	extent, err := s.fetchExtent(ctx, epoch)
 	if err != nil {
 		return err
@@ -112,12 +115,12 @@ func checkCutoff(extent store.Extent, oldestTime int64) error {
 		formatTime(extent.RetentionCutoff))
 }
 
-// measureSizeCutoff returns the highest transfer.Reply.SizeCutoff of the live nodes, which have yet to report the size of what runs have sent.
-func measureSizeCutoff(ctx context.Context, runs []*sampleRun, epoch epochInfo) (cutoff int64, err error) {
-	if len(runs) == 0 || epoch.ClusterVersion < topology.ClusterVersion6 {
+// measureSizeCutoff returns the highest transfer.Reply.SizeCutoff of the live nodes, which have yet to report the size of what the command has sent.
+func (s *session) measureSizeCutoff(ctx context.Context, epoch epochInfo) (cutoff int64, err error) {
+	if epoch.ClusterVersion < topology.ClusterVersion6 {
 		return 0, nil
 	}
-	s := runs[0].withTenant("")
+	s = new(s.withTenant(""))
 	err = s.retry(ctx, func(ctx context.Context) error {
 		layout, err := s.fetchLayout(ctx)
 		if err != nil {
@@ -128,7 +131,7 @@ func measureSizeCutoff(ctx context.Context, runs []*sampleRun, epoch epochInfo) 
 		group := panics.Group{Group: new(errgroup.Group)}
 		for index, node := range nodes {
 			group.Go(func() error {
-				reply, err := s.callNodeOnce(ctx, transfer.Request{Operation: transfer.Measure, Node: node, Session: partition.FormatStagingName(runs[0].options.restoreID)}, nil)
+				reply, err := s.callNodeOnce(ctx, transfer.Request{Operation: transfer.Measure, Node: node, Session: partition.FormatStagingName(0)}, nil)
 				cutoffs[index] = reply.SizeCutoff
 				return err
 			})

@@ -21,7 +21,7 @@ import (
 var (
 	// ErrSourcesMerge reports two sources whose samples would become one series.
 	ErrSourcesMerge = errid.Define("import-sources-merge", errid.Invalid)
-	// ErrImportPremature reports a sample in recording.ImportPlan.Refused.
+	// ErrImportPremature reports a sample in recording.ImportPlan.Refused, or recording.ErrRestoreRunning.
 	ErrImportPremature = errid.Define("import-premature", errid.Invalid)
 )
 
@@ -118,7 +118,7 @@ func (s *Service) serveFinish(r *http.Request) (any, error) {
 // finishImport returns the time that the watermark will reach, which is at most newestTime.
 func (s *Service) finishImport(ctx context.Context, options restoreOptions, newestTime int64) (_ int64, err error) {
 	if options.skipsHistory && newestTime > 0 {
-		err = s.config.Rules.SkipHistory(ctx, newestTime, newestTime)
+		err = s.skipHistory(ctx, newestTime, newestTime)
 	}
 	if err == nil && options.restoreID != 0 {
 		err = s.config.Rules.FinishRestore(ctx, options.restoreID)

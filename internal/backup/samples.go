@@ -133,7 +133,10 @@ func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err err
 			return "", err
 		}
 	}
-	sizeCutoff, err := measureSizeCutoff(ctx, runs, epoch)
+	if len(runs) == 0 {
+		return "", nil
+	}
+	sizeCutoff, err := runs[0].measureSizeCutoff(ctx, epoch)
 	if err != nil {
 		return "", err
 	}
@@ -473,8 +476,5 @@ func (r *sampleRun) checkExpiry(ctx context.Context, epoch epochInfo, sizeCutoff
 	// The restore itself takes the watermark past that of the backup, so that under an equal
 	// retention a few minutes expire, as they have in the source.
 	lead := min(max(epoch.Watermark-r.manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
-	if sizeCutoff != 0 && sizeCutoff > r.oldestTime+lead {
-		return ErrSamplesRefused.Errorf("the samples before %s exceed the cluster's --retention-size, and expire; raise it", formatTime(sizeCutoff))
-	}
-	return r.checkRetention(ctx, epoch, r.oldestTime+lead)
+	return r.checkRetention(ctx, epoch, r.oldestTime+lead, sizeCutoff)
 }

@@ -69,9 +69,17 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 // announceWrite precedes each write of samples up to newestTime.
 func (s *Service) announceWrite(ctx context.Context, options restoreOptions, newestTime int64) error {
 	if options.skipsHistory {
-		return s.config.Rules.SkipHistory(ctx, options.historyEnd, newestTime)
+		return s.skipHistory(ctx, options.historyEnd, newestTime)
 	}
 	return s.config.Rules.RenewRestore(ctx, options.restoreID)
+}
+
+func (s *Service) skipHistory(ctx context.Context, historyEnd, newestTime int64) error {
+	err := s.config.Rules.SkipHistory(ctx, historyEnd, newestTime)
+	if errors.Is(err, recording.ErrRestoreRunning) {
+		return ErrImportPremature.Errorf("%v", err)
+	}
+	return err
 }
 
 // restorePage saves the samples of page, at any age.

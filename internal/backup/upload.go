@@ -170,14 +170,18 @@ func (u *Uploader) Finish(ctx context.Context, newestTime int64) (mayHaveLostSam
 	return epoch.ClusterID != u.epoch.ClusterID || epoch.formatRecoveries() != u.epoch.formatRecoveries(), warning, err
 }
 
-// CheckRetention follows the Finish of all tenants, which share the watermark. It returns
-// ErrSamplesRefused if the sample at oldestTime has expired.
-func (u *Uploader) CheckRetention(ctx context.Context, oldestTime int64) error {
+// MeasureSizeCutoff follows the Finish of all tenants, which share the watermark and --retention-size.
+func (u *Uploader) MeasureSizeCutoff(ctx context.Context) (int64, error) {
+	return u.measureSizeCutoff(ctx, u.epoch)
+}
+
+// CheckRetention takes the result of MeasureSizeCutoff. It returns ErrSamplesRefused if the sample at oldestTime has expired, or is about to.
+func (u *Uploader) CheckRetention(ctx context.Context, oldestTime, sizeCutoff int64) error {
 	epoch, err := u.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
 	if err != nil {
 		return err
 	}
-	return u.checkRetention(ctx, epoch, oldestTime)
+	return u.checkRetention(ctx, epoch, oldestTime, sizeCutoff)
 }
 
 // sendPages saves the pages that produce passes to

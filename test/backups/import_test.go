@@ -2,6 +2,7 @@ package backups
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -115,4 +116,40 @@ func TestImportAfterARestoreDoublesNoRestoredPoint(t *testing.T) {
 	s.requireCommand(target, "import", harness.WriteFile(t, "history.om", text.String()+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state"))
 	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", backupEnd))
 	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", backupEnd+10*minute))
+}
+
+func TestImportOverTheSizeLimitIsReported(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	var text strings.Builder
+	random := rand.New(rand.NewPCG(1, 2))
+	for series := range 1000 {
+		for timestamp := s.end - 200*minute; timestamp <= s.end; timestamp += minute {
+			fmt.Fprintf(&text, "load{n=\"%d\"} %d %d\n", series, random.Uint64()>>24, timestamp/1000)
+		}
+	}
+	path := harness.WriteFile(t, "history.om", text.String()+"# EOF\n")
+	small := s.startCluster(1, map[string]any{"partitions": 1, "retention-size": "512KiB"})
+	require.Regexp(t, "--retention-size.*restore-samples-refused", s.requireFailure(small, "import", path, "--state-file", path+".state"))
+	s.requireCommand(s.startCluster(3, map[string]any{"partitions": 1, "retention-size": "10GiB"}), "import", path, "--state-file", path+".state")
+}
+
+func TestImportDuringARestoreDropsNoRecordedPoint(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), []string{writeTotalRule(t)}
+	source := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules})
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
+	expected := s.queryTenant(source, "anonymous", "total[10m]", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	path := harness.WriteFile(t, "gap.om", fmt.Sprintf("other 1 %d\n# EOF\n", (s.end+hour)/1000))
+	for partitionCount, step := range map[int]string{2: "write", 3: "restore"} {
+		target := s.startCluster(1, map[string]any{"partitions": partitionCount, "rules": rules})
+		var importOutput string
+		output, err := s.runPaused(target, step, func() { importOutput, _ = s.runCommand(target, "import", path, "--state-file", path+".state") }, "restore", s3Target)
+		require.NoError(t, err, output)
+		require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[10m]", s.end))
+		require.Contains(t, importOutput, "import-premature")
+		s.requireCommand(target, "import", path, "--state-file", path+".state")
+		require.Equal(t, expected, s.queryTenant(target, "anonymous", "total[10m]", s.end))
+	}
 }

@@ -109,10 +109,16 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 	}), err
 }
 
+// ErrRestoreRunning is a result of SkipHistory. The points of a restored backup must be stored before the start of the rules moves, and that takes all its samples.
+var ErrRestoreRunning = errors.New("a backup with recording rules is being restored; run the import again once that restore has finished, or has been silent for 10 minutes")
+
 // SkipHistory precedes each write of imported samples, the newest of which is at newestTime. historyEnd is the time through
 // which their source has evaluated its rules, or 0 while that is unknown. A historyEnd that is ahead of the clock counts as now.
 func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
 	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
+		if len(start.Names) > 0 && len(s.ListRunningRestores()) > 0 {
+			return ErrRestoreRunning
+		}
 		return s.moveStart(ctx, published, start, historyEnd, newestTime)
 	})
 }
