@@ -89,3 +89,30 @@ func TestOwnershipsOfOneTenantLeaveRoomForTheSeriesOfAnother(t *testing.T) {
 	usedBytes, _ = node.partitions.MeasureOwnerships()
 	require.Less(t, usedBytes, shareBytes/10)
 }
+
+// measureChurnInShares sends new series with a removed label through all senders, and returns the memory of their ownerships.
+func measureChurnInShares(t *testing.T, senders ...string) float64 {
+	const seriesCount = 200
+	memory := budget.New(1 << 20)
+	cluster, change := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, memory: memory}), listRemovals("customer")["removal"]
+	cluster.closeEpoch(testNow - 30_000)
+	node, freeBytes := cluster.nodes[0], memory.GetFreeBytes(budget.ClassWrite)
+	for generation := range 50 {
+		var points []otlptest.Point
+		for _, sender := range senders {
+			for index := range seriesCount {
+				attributes := otlptest.Attributes{"a": generation*seriesCount + index, "customer": "c", "__replica__": sender}
+				points = append(points, otlptest.Stream{Name: "load", Attributes: attributes}.NewPoint(testNow, 1))
+			}
+		}
+		change.sendPoints(node, points...)
+	}
+	_, shareBytes := node.partitions.MeasureOwnerships()
+	return float64(freeBytes-memory.GetFreeBytes(budget.ClassWrite)) / float64(shareBytes)
+}
+
+func TestChurnThroughSeveralSendersLeavesMemoryForWrites(t *testing.T) {
+	for _, senders := range []string{"ab", "abc", "abcdefgh"} {
+		require.InDelta(t, 1.8, measureChurnInShares(t, strings.Split(senders, "")...), 0.2, senders)
+	}
+}

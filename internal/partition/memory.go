@@ -24,10 +24,11 @@ func (r *Replica) publishOwnershipBytes(sizeBytes int) {
 }
 
 func (r *Replica) chargeMemory() {
-	r.publishOwnershipBytes(r.instruments.getPageBytes())
+	streamBytes, streamPageBytes := r.senderStreams.getSizeBytes()
+	r.publishOwnershipBytes(max(r.instruments.getPageBytes(), (r.instruments.getPageBytes()+streamPageBytes)/4*3))
 	r.deltaCharge.setSize(r.set.deltaMemory, r.deltas.GetSizeBytes())
 	r.metadataCharge.setSize(r.set.metadataMemory, r.metadata.otherBytes)
 	r.arrivalCharge.setSize(r.set.arrivalMemory, r.selections.Arrivals.GetSizeBytes())
 	r.heldCharge.setSize(r.set.heldMemory, r.pairs.GetHeldBytes())
-	r.instrumentCharge.setSize(r.set.instrumentMemory, r.instruments.getSizeBytes()+r.senderStreams.getSizeBytes()+r.expiredDeltas.GetSizeBytes())
+	r.instrumentCharge.setSize(r.set.instrumentMemory, r.instruments.getSizeBytes()+streamBytes+r.expiredDeltas.GetSizeBytes())
 }

@@ -236,11 +236,11 @@ func (s *senderStreams) expireOwnerships(oldestTime int64) {
 	s.recountSenders()
 }
 
-func (s *senderStreams) getSizeBytes() (sizeBytes int) {
+func (s *senderStreams) getSizeBytes() (sizeBytes, pageBytes int) {
 	for _, table := range s.tables {
-		sizeBytes += table.getSizeBytes()
+		sizeBytes, pageBytes = sizeBytes+table.getSizeBytes(), pageBytes+table.getPageBytes()
 	}
-	return sizeBytes
+	return sizeBytes, pageBytes
 }
 
 func (s *senderStreams) isEmpty() bool { return len(s.tables) == 0 }
