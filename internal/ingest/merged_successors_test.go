@@ -236,6 +236,18 @@ func TestSurvivorOfOverlappingCollectorsWaitsOnlyUntilTheOtherIsOverdue(t *testi
 	}
 }
 
+// Epochs follow the samples, as in a healthy cluster. The survivor waits no longer than without them.
+func TestSurvivorOfOverlappingCollectorsDoesNotWaitForEpochs(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for round := range int64(10) {
+		cluster.closeEpoch(testNow + round*10_000 - 5000)
+		require.Equal(t, round < 4 || round > 7, cluster.nodes[0].relayPoint("x", -testNow, round*10_000, 1) == "", round)
+		if round >= 3 && round < 6 {
+			require.Empty(t, cluster.nodes[0].relayPoint("y", -testNow, round*10_000+4000, 1), round)
+		}
+	}
+}
+
 func TestReplacedPodsDoNotCountAsFurtherSeries(t *testing.T) {
 	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
 	require.Empty(t, node.relayPoint("x", -60_000, 0, 1))

@@ -1,7 +1,10 @@
 package partition
 
 import (
+	"cmp"
+
 	"math"
+	"panedb/internal/partition/pair"
 
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -71,6 +74,10 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.hasVersion7 = r.hasVersion7 || applied.clusterVersion >= topology.ClusterVersion7
 	r.hasVersion8 = r.hasVersion8 || applied.clusterVersion >= topology.ClusterVersion8
 	r.deltas.HasWideShifts = r.hasVersion8
+	if applied.clusterVersion >= topology.ClusterVersion9 {
+		clock := applied.request.Clock
+		r.servedTime = max(r.servedTime, pair.AdvanceOverdueTime(cmp.Or(r.servedTime, clock), clock, 0, applied.request))
+	}
 	if !r.hasVersion6 && applied.clusterVersion >= topology.ClusterVersion6 {
 		r.hasVersion6 = true
 		r.pairs.EnableVersion6()

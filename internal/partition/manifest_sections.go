@@ -64,7 +64,18 @@ const (
 	sectionVersion8
 	sectionArrivals
 	sectionWriteAges
+
+	// The sections below are those of topology.ClusterVersion9.
+
+	sectionServedTime
 )
+
+// timeSection is present unless its time is 0.
+type timeSection struct{ time *int64 }
+
+func (s timeSection) isEmpty() bool                { return *s.time == 0 }
+func (s timeSection) encode(encoder *wire.Encoder) { encoder.Varint(*s.time) }
+func (s timeSection) decode(decoder *wire.Decoder) { *s.time = decoder.Varint() }
 
 // flagSection has no content. It is present if its flag is set.
 type flagSection struct{ isSet *bool }
@@ -97,6 +108,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionCadences:           cadenceSection{r},
 		sectionWriteAges:          writeAgeSection{r},
 		sectionVersion8:           flagSection{&r.hasVersion8},
+		sectionServedTime:         timeSection{&r.servedTime},
 		sectionArrivals:           arrivalSection{&r.selections.Arrivals},
 	}
 }

@@ -42,19 +42,16 @@ func (t MergeTag) getAge() int64   { return int64(t >> 32) }
 // senderStreams holds the ownerships within each sender, which is 0 outside a pair. Their fingerprints are the hashes of MergeTags.
 type senderStreams struct {
 	tables map[SenderID]*instrumentTable
-	// senderCounts has, for each series, the number of tables with its ownerships, apart from that of the sender 0, up to maxStreamSenders.
-	senderCounts sparse.Table[[senderCountPageLength]uint8]
+	// pageSenders lists, for each number of an ownershipPage, the senders other than 0 that have an ownership in it, in any order.
+	pageSenders sparse.Table[[]SenderID]
+	// emptiedCount counts the pages that evictions have emptied since the empty ones were deleted.
+	emptiedCount int
 }
-
-// maxStreamSenders of a series have ownerships from topology.ClusterVersion8 on. A client chooses the replica labels, and no limit of series counts them.
-const maxStreamSenders = 8
-
-const senderCountPageLength = 64
 
 // refuseStreamCollisions follows instrumentTable.refuseCollisions.
 func (r *Replica) refuseStreamCollisions(scratch *applyScratch) {
 	write, outcomes := &scratch.command, scratch.outcomes
-	check, oldestTime := streamCheck{write: write, producers: scratch.producers}, r.GetOldestAcceptedTime()
+	check, oldestTime := streamCheck{write: write, producers: scratch.producers, servedTime: r.servedTime}, r.GetOldestAcceptedTime()
 	if r.hasVersion8 && write.mergesStreams {
 		check.samples = r.store
 	}
@@ -70,32 +67,12 @@ func (r *Replica) refuseStreamCollisions(scratch *applyScratch) {
 func (s *senderStreams) admitSample(check *streamCheck, index int) bool {
 	id, sender := check.write.references[index], check.write.getSender(index)
 	if table := s.tables[sender]; sender != 0 && (table == nil || len(table.getOwnerships(id)) == 0) {
-		if check.write.mergeTags[index] == EndingTag || !s.countSender(id) && check.samples != nil {
+		if check.write.mergeTags[index] == EndingTag || check.samples != nil && !s.freeSlot(id, check.write.timestamps[index], check.servedTime != 0) {
 			return true
 		}
+		s.indexSender(id, sender)
 	}
 	return s.getOrCreateTable(sender).admitMergedSample(check, index)
-}
-
-// countSender reports false if the series has maxStreamSenders already.
-func (s *senderStreams) countSender(id store.SeriesID) bool {
-	count := &s.senderCounts.GetOrCreate(id / senderCountPageLength)[id%senderCountPageLength]
-	if *count == maxStreamSenders {
-		return false
-	}
-	*count++
-	return true
-}
-
-func (s *senderStreams) recountSenders() {
-	s.senderCounts.Clear()
-	for sender, table := range s.tables {
-		for id := range table.iterateSeries {
-			if sender != 0 {
-				s.countSender(id)
-			}
-		}
-	}
 }
 
 // The fingerprint of an ownership of senderStreams has six fields. Only a write with mergesStreams sets the first five.
@@ -233,7 +210,7 @@ func (s *senderStreams) expireOwnerships(oldestTime int64) {
 		table.expireOwnerships(oldestTime, func(store.SeriesID, ownership) bool { return false })
 		return table.isEmpty()
 	})
-	s.recountSenders()
+	s.rebuildIndex()
 }
 
 func (s *senderStreams) getSizeBytes() (sizeBytes, pageBytes int) {
@@ -257,5 +234,5 @@ func (s *senderStreams) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		s.getOrCreateTable(decoder.Uint32()).decode(decoder)
 	}
-	s.recountSenders()
+	s.rebuildIndex()
 }

@@ -60,16 +60,3 @@ func TestSeriesHasOwnershipsOfABoundedNumberOfSenders(t *testing.T) {
 	require.EqualValues(t, maxStreamSenders*ownershipPageBytes, p.local.set.instrumentMemory.GetUsedBytes())
 	require.Equal(t, 1, p.sendStreamSample(1, 1000, 8).Collision.Total)
 }
-
-// This is an expected failure: the correct result has the collision after any number of replaced senders.
-func TestStreamsOfASenderBeyondTheBoundMerge(t *testing.T) {
-	for replacedCount, expectedCount := range map[SenderID]int{maxStreamSenders - 1: 1, maxStreamSenders: 0} {
-		p := newVersion8PairTest(t)
-		for sender := range replacedCount + 1 {
-			for scrape := range int64(4) {
-				require.Empty(t, p.sendStreamSample(1+sender, int64(sender)*40_000+scrape*10_000, 7).Refused)
-			}
-		}
-		require.Equal(t, expectedCount, p.sendStreamSample(1+replacedCount, int64(replacedCount)*40_000+35_000, 8).Collision.Total)
-	}
-}

@@ -69,6 +69,8 @@ type Replica struct {
 	hasVersion6 bool
 	// hasVersion7 and hasVersion8 are the same for topology.ClusterVersion7 and topology.ClusterVersion8.
 	hasVersion7, hasVersion8 bool
+	// servedTime is the clock up to which the senders have had time to deliver their samples. It is 0 before topology.ClusterVersion9.
+	servedTime int64
 
 	// applyMutex is held during Apply.
 	applyMutex     sync.Mutex

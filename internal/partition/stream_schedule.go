@@ -16,6 +16,8 @@ const (
 	scheduleToleranceDivisor, minScheduleTolerance, maxScheduleTolerance = 50, 50, 300
 	// usualInterval, in milliseconds, stands in while a series has one sample.
 	usualInterval = 15_000
+	// deliveryDelay, in milliseconds, is how long a sender may keep a sample for its batch.
+	deliveryDelay = 10_000
 )
 
 // schedule describes the samples of an owner.
@@ -58,6 +60,8 @@ type streamCheck struct {
 	producers []store.ProducerID
 	// samples is nil before topology.ClusterVersion8.
 	samples *store.Store
+	// servedTime is that of the Replica.
+	servedTime int64
 	// newestTimes has the last timestamp of each stream in write. It is built on demand, and so is markedScrapes.
 	newestTimes   map[streamKey]int64
 	markedScrapes map[scrapeKey]bool
@@ -86,6 +90,10 @@ func (c *streamCheck) continuesStream(index int, owner *ownership, isReturning b
 	}
 	found, isKnown := findSchedule(c.samples, id, owner)
 	isOverdue := !found.isAssumed && found.isDistant(timestamp)
+	// After a fault, the retries of two streams that have collided arrive in any order. The owner must have missed a sample that it could deliver.
+	if owner.fingerprint&hadCollision != 0 && c.servedTime != 0 {
+		isOverdue = isOverdue && c.servedTime > owner.maxTime+found.interval+deliveryDelay
+	}
 	// Two streams that are half an interval apart have one schedule together, and must not alternate.
 	hasCollided := owner.fingerprint&(hasCollision|hadCollision) != 0
 	isDue := isKnown && !hasCollided && (!isReturning || owner.minTime < owner.maxTime) && found.includes(timestamp)

@@ -36,8 +36,11 @@ const ClusterVersion7 ClusterVersion = 7
 // ClusterVersion8 adds the command kinds, disk formats and peer calls that name this constant.
 const ClusterVersion8 ClusterVersion = 8
 
+// ClusterVersion9 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion9 ClusterVersion = 9
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "8"
+var maxClusterVersion = "9"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {

@@ -44,16 +44,22 @@ func (q *markerQueue) observeBarrier(request watermark.Request) {
 	if q.firstClock == 0 {
 		q.firstClock = request.Clock
 	}
+	q.overdueTime = AdvanceOverdueTime(q.overdueTime, request.Watermark, q.firstClock, request)
+}
+
+// AdvanceOverdueTime returns target, but previous after an outage, and up to senderReturnTimeout
+// less than target after another fault. It ignores the faults that ended by firstClock.
+func AdvanceOverdueTime(previous, target, firstClock int64, request watermark.Request) int64 {
 	isRecent := func(faultEnd int64) bool {
-		return faultEnd > q.firstClock && request.Clock < faultEnd+senderReturnTimeout
+		return faultEnd > firstClock && request.Clock < faultEnd+senderReturnTimeout
 	}
 	switch {
 	case isRecent(request.Clock - request.ServingFor):
+		return previous
 	case isRecent(request.FaultEnd):
-		q.overdueTime = max(q.overdueTime, request.Watermark-senderReturnTimeout)
-	default:
-		q.overdueTime = request.Watermark
+		return max(previous, target-senderReturnTimeout)
 	}
+	return target
 }
 
 func (t *Tracker) addDueMarker(id store.SeriesID, timestamp int64) {
