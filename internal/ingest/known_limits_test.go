@@ -106,3 +106,21 @@ func TestWritesInFlightExceedTheLimitOnProducers(t *testing.T) {
 func TestChurnOfMergedStreamsExceedsTheShareOfOwnerships(t *testing.T) {
 	require.Greater(t, measureChurnInShares(t, ""), 1.5, "the correct use is under 1.5 shares")
 }
+
+// A job of 10 series starts every 15 s, and has two scrapes and no stale marker. At most 160 series are active without the outage.
+func TestBacklogOfShortJobsExceedsTheSeriesLimit(t *testing.T) {
+	const firstDelayedRound, roundCount, interval = 7, 24, 15_000
+	for hasOutage, expectedCount := range map[bool]int{false: 960, true: 830} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxActiveSeries: 200}})
+		for round := range int64(roundCount) {
+			if !hasOutage || round < firstDelayedRound {
+				cluster.closeEpoch(testNow + round*interval)
+			} else if round == firstDelayedRound {
+				cluster.closeEpoch(testNow + roundCount*interval)
+			}
+			cluster.nodes[0].writeSeries(slices.Concat(newJobScrape("steady", 20, round*interval, 1),
+				newJobScrape(fmt.Sprint(round), 10, round*interval, 1), newJobScrape(fmt.Sprint(round+1), 10, round*interval, 1))...)
+		}
+		require.Equal(t, expectedCount, len(cluster.listSamples()), "the correct count is 960")
+	}
+}
