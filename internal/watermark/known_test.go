@@ -227,3 +227,21 @@ func TestSenderOfHistoryThatStaysBehindHoldsANewClusterForALatenessWindow(t *tes
 		require.LessOrEqual(t, holdTime, maxHoldTimeout+lateness+paneWidth)
 	}
 }
+
+// The slow producers, which may be another tenant's, send in order at half the clock's rate, and no sample is about to be too late.
+// The correct result is at most 30 s for both counts.
+func TestSlowMajorityAgesTheWatermarkOfCurrentProducers(t *testing.T) {
+	t.Parallel()
+	for slowCount, isOld := range map[int]bool{8: false, 12: true} {
+		f := newFleet()
+		senders := f.addSenders(20, sender{interval: 5 * second, next: startClock, speed: 50})
+		f.run(2 * minute)
+		f.resetStatistics()
+		for _, s := range senders[:slowCount] {
+			s.speed = 0.5
+		}
+		f.run(6 * minute)
+		require.Empty(t, f.refusedIDs)
+		require.Equal(t, isOld, f.maxAge > 2*minute, "%d slow producers; a current watermark for 12 is an unexpected pass", slowCount)
+	}
+}
