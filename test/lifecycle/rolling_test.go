@@ -70,7 +70,7 @@ func TestRollingUpgradeFromEachSupportedRelease(t *testing.T) {
 	t.Parallel()
 	for commit, version := range map[string]topology.ClusterVersion{
 		previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3, "3be9870": topology.ClusterVersion4, "bbeab1f": topology.ClusterVersion5,
-		"4df59eb": topology.ClusterVersion6, "518354f": topology.ClusterVersion7,
+		"4df59eb": topology.ClusterVersion6, "518354f": topology.ClusterVersion7, "60c1749": topology.ClusterVersion8,
 	} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
