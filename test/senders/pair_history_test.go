@@ -116,8 +116,8 @@ func TestHistoryOfAPair(t *testing.T) {
 			require.Equal(t, []int{1, 2, 1}, []int{h.countSeries(119), h.countSeries(135), h.countSeries(240)})
 		},
 	} {
+		// A parallel subtest would wait for other tests, while its oldest samples leave the lateness window.
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			check(t, pairHistory{t, nodeURL, now - 300_000})
 		})
 	}
