@@ -119,7 +119,14 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64)
 		if len(start.Names) > 0 && len(s.ListRunningRestores()) > 0 {
 			return ErrRestoreRunning
 		}
-		return s.moveStart(ctx, published, start, historyEnd, newestTime)
+		if published.Watermark != 0 || historyEnd == 0 {
+			return s.moveStart(ctx, published, start, historyEnd, newestTime)
+		}
+		// Several imports can end before the first watermark, in any order.
+		importedThrough := max(start.ImportedThrough, historyEnd)
+		err := s.moveStart(ctx, published, start, importedThrough, newestTime)
+		start.ImportedThrough = importedThrough
+		return err
 	})
 }
 
@@ -154,8 +161,8 @@ func (s *Service) moveStart(ctx context.Context, published topology.Published, s
 		}
 		return nil
 	}
-	// The alignment bounds the number of changes, each of which makes every node compile the rules.
-	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, storeInterval)+storeInterval), start.AlertSince)
+	// The alignment bounds the number of changes, each of which makes every node compile the rules. A wider one would skip the steps of a sender that continues the import.
+	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, topology.PaneWidth)+topology.PaneWidth), start.AlertSince)
 	if since <= start.RecordingSince || historyEnd == 0 && newestTime <= start.RecordingSince {
 		return nil
 	}
@@ -172,8 +179,12 @@ func (s *Service) storeAdoptedPoints(published topology.Published, through int64
 	err := s.visitPointsThrough(s.Context, published, through, func(points []summary.Series) error {
 		return s.savePoints(s.Context, points, true, func() error { return nil })
 	})
-	if errors.Is(err, ErrPointsOmitted) { // No query has returned those.
-		return nil
+	if through == 0 || err != nil && !errors.Is(err, ErrPointsOmitted) { // No query has returned those.
+		return err
+	}
+	// OmitRecordedSamples compares the next samples with the published epoch.
+	if published, err = s.Config.Cluster.WaitEpoch(s.Context, 0); err == nil {
+		_, err = s.Config.Cluster.WaitPublished(s.Context, published.Number-1)
 	}
 	return err
 }

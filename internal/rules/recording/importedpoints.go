@@ -32,7 +32,7 @@ const maxComparedSeries = 1024
 type ImportComparison struct {
 	// ReplicaLabels are removed from their series when they are saved.
 	ReplicaLabels []string
-	// SkipsHistory is that of the ImportPlan. The rules then give up their unstored steps to the import.
+	// SkipsHistory is that of the ImportPlan. The rules then give up their unstored steps to the import, unless keepsUnstoredSteps.
 	SkipsHistory bool
 }
 
@@ -97,7 +97,7 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 			continue
 		}
 		restored := (*s.restoredSteps.getValue())[output.metricName]
-		includesUnstored, boundary := rules[0].IsRecording && !comparison.SkipsHistory, int64(0)
+		includesUnstored, boundary := rules[0].IsRecording && (!comparison.SkipsHistory || keepsUnstoredSteps(set.Start, output.metricName)), int64(0)
 		if includesUnstored {
 			if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[output.metricName]); err != nil {
 				return nil, 0, err
@@ -154,6 +154,12 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		}
 	}
 	return append(kept, ruleOutput...), len(ruleOutput), nil
+}
+
+// keepsUnstoredSteps reports whether no moveStart drops a step of a recorded name: it stores those of an adopted backup, and stops at AlertSince.
+func keepsUnstoredSteps(start ruleset.StartDocument, name string) bool {
+	_, isRestored := start.Names[name]
+	return start.IsAdopted && isRestored || start.AlertSince != 0 && start.RecordingSince >= start.AlertSince
 }
 
 // haveRulesRun reports whether any rule may have a step near the times of runs. It spares older history the reads of each name.

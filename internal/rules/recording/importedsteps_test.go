@@ -85,3 +85,15 @@ func TestDeletedImportReplacesNoPoint(t *testing.T) {
 	node.importSteps("load", "b", 2, 6, 1, 1)
 	require.Equal(t, []float64{6}, node.QueryAt(`sum_over_time(r{instance="b"}[5m])`, startTime+8*pane))
 }
+
+// Both imports end before the first watermark.
+func TestImportOfOlderHistoryThatEndsLastLowersNoStart(t *testing.T) {
+	f := rulestest.NewFixture(t, sumRule)
+	node := startNode(f)
+	f.Clock.Store(startTime + 30*pane)
+	for _, end := range []int64{startTime + 10*pane, startTime + 2*pane} {
+		require.NoError(t, node.SkipHistory(t.Context(), end, end))
+	}
+	node.WriteSteps(0, 14)
+	require.Equal(t, map[string]float64{"{}": 4}, node.QueryInstant("sum(count_over_time(r[1h]))"))
+}

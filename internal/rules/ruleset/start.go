@@ -19,6 +19,9 @@ type StartDocument struct {
 	// RestoredThrough is the newest restored timestamp. Any sample after it and RecordingSince, and through AlertSince, is a sender's.
 	RestoredThrough int64 `json:"restoredThrough,omitempty"`
 
+	// ImportedThrough is the newest end of the imports that have finished before the first watermark.
+	ImportedThrough int64 `json:"importedThrough,omitempty"`
+
 	// MinAlertTime is AlertSince for a cluster that has yet to restore the backup in its target. It says nothing of imports.
 	MinAlertTime int64 `json:"minAlertTime,omitempty"`
 

@@ -1,0 +1,67 @@
+package backups
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/localcluster"
+	"panedb/test/harness"
+)
+
+// These tests cover the imports and the restores with which a cluster begins, before its first sender.
+
+// importScrapes imports a sample of each series for each 15 s in [start, end), 7 s off the grid.
+func (s *site) importScrapes(cluster *localcluster.Cluster, start, end int64, allSeries ...string) {
+	var text strings.Builder
+	for _, series := range allSeries {
+		for timestamp := start + 7000; timestamp < end; timestamp += minute / 4 {
+			fmt.Fprintf(&text, "%s 1 %d\n", series, timestamp/1000)
+		}
+	}
+	path := harness.WriteFile(s.t, "history.om", text.String()+"# EOF\n")
+	s.requireCommand(cluster, "import", path, "--state-file", path+".state")
+}
+
+// The import ends before the backup, or after it.
+func TestImportDoublesNoAdoptedPoint(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source := s.startCluster(1, options)
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
+	s.queryTenant(source, "anonymous", "total", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	for end, expectedCount := range map[int64]float64{s.end - minute: 21, s.end + 5*minute: 40} {
+		target := s.startCluster(1, options)
+		s.requireCommand(target, "restore", s3Target)
+		s.importScrapes(target, s.end-5*minute, end, "total")
+		require.Equal(t, map[string]float64{"{}": expectedCount}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", max(end-1000, s.end)))
+	}
+}
+
+func TestRepeatedImportOfARunningServerDoublesNoPoint(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cluster := s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}})
+	start := time.Now().UnixMilli()/minute*minute - 10*minute
+	s.importScrapes(cluster, start, start+5*minute, "load", "total")
+	// The second import reaches past the time of the first.
+	end := time.Now().UnixMilli()/(minute/4)*(minute/4) + minute/2
+	s.importScrapes(cluster, start, end+minute/4, "load", "total")
+	harness.AdvanceWatermark(t, cluster, end)
+	s.writeText(cluster, "anonymous", "other 1\n")
+	require.Equal(t, map[string]float64{"{}": 8}, harness.Query(t, cluster.URLs()[0], "count_over_time(total[2m])", end))
+}
+
+func TestRulesRecordTheSenderThatContinuesASecondImport(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cluster, end := s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}), s.end+minute/2
+	s.importScrapes(cluster, s.end-2*hour, s.end-hour, "load", "total")
+	s.importScrapes(cluster, s.end-hour, end, "load", "total")
+	s.writeText(cluster, "anonymous", formatScrapes("load", end+7000, end+5*minute+minute/4))
+	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, cluster.URLs()[0], "count_over_time(total[5m])", end+5*minute))
+}
