@@ -64,6 +64,22 @@ func (s *Service) SkipLostAlertSteps(ctx context.Context) error {
 	})
 }
 
+// SkipImportedAlertSteps precedes a change of the tenant's rules. If it has no alert rule, those that it gets start now,
+// unless the watermark has reached importedAt. That is when the cluster began with an import or a restore, or 0.
+func (s *Service) SkipImportedAlertSteps(ctx context.Context, importedAt int64) error {
+	if importedAt == 0 || len(s.GetRuleSet().AlertsByID) > 0 {
+		return nil
+	}
+	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
+	if err != nil || published.Watermark >= importedAt {
+		return err
+	}
+	return s.start.updateValue(ctx, func(start *ruleset.StartDocument) error {
+		start.MinAlertTime = max(start.MinAlertTime, s.getNow())
+		return nil
+	})
+}
+
 // awaitsBackup reports whether the steps of a name after a time stay unstored until a restore. They delay no deletion, and outlast no input.
 func (s *Service) awaitsBackup(published topology.Published, recorded *ruleset.Recording, after int64) bool {
 	awaited := s.awaitedBackup.getValue()

@@ -120,6 +120,9 @@ func (r *Ruler) updateNamespaces(ctx context.Context, change func(ruleset.Namesp
 		return errUnavailable.Errorf("tenant %q changes its rules too often; repeat the call", id)
 	}
 	err := m.SkipLostAlertSteps(ctx)
+	if err == nil { // tenant.Anonymous always runs, so skipOtherHistory has reached it.
+		err = m.SkipImportedAlertSteps(ctx, r.anonymous.GetRuleSet().Start.AlertSince)
+	}
 	if err == nil {
 		err = m.UpdateNamespaces(ctx, change, func(currentBytes, nextBytes int) error {
 			m.updateBytes.ReserveN(time.Now(), nextBytes) // The next change waits for it.

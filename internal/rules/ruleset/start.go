@@ -22,7 +22,8 @@ type StartDocument struct {
 	// ImportedThrough is the newest end of the imports that have finished before the first watermark.
 	ImportedThrough int64 `json:"importedThrough,omitempty"`
 
-	// MinAlertTime is AlertSince for a cluster that has yet to restore the backup in its target. It says nothing of imports.
+	// MinAlertTime is AlertSince for a cluster that has yet to restore the backup in its target, or for a tenant whose
+	// first alert rules follow an import. It says nothing of the tenant's own imports.
 	MinAlertTime int64 `json:"minAlertTime,omitempty"`
 
 	// The fields below need topology.ClusterVersion3.
