@@ -50,6 +50,11 @@ func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epo
 		return recovery, nil
 	}
 	s.logger.Warn("continuing without the damaged part of the log", "risks", recovery.Risks)
+	newest := max(s.getNewestEpoch().Number, mergeEpochs(barriers...).Number)
+	lostEpochs := topology.EpochRange{After: newest, Through: newest}
+	for _, partition := range partitions {
+		lostEpochs.After = min(lostEpochs.After, s.config.Partitions.GetLastBarrier(topology.PartitionID(partition)).Number)
+	}
 	var err error
 	if groups[0] == replica.MetadataGroup {
 		err = errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead())
@@ -63,6 +68,11 @@ func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epo
 	for _, group := range groups {
 		err = errors.Join(err, s.host.ForceRecover(group, nil, nodes))
 	}
-	recovery.Applied = err == nil
+	if recovery.Applied = err == nil; recovery.Applied && len(partitions) > 0 {
+		// The metadata group may wait for other nodes, and a second run would find no damaged log.
+		if err := s.addLostEpochs(ctx, lostEpochs); err != nil {
+			s.logger.Warn("cannot commit the lost epochs; recorded series can lack their points", "err", err)
+		}
+	}
 	return recovery, err
 }

@@ -172,3 +172,22 @@ func TestForcedRecoveryKeepsTheDocumentsThatIdentifySeries(t *testing.T) {
 		require.Equal(t, []byte{1}, node.state.Get().Catalog.Documents[key].Value, key)
 	}
 }
+
+func TestRecoveryOfADamagedLogRecordsTheLostEpochs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	c.writeToAll()
+	before, err := node.WaitEpoch(c.ctx, 1)
+	require.NoError(t, err)
+	c.crash(node)
+	require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
+	c.start(node)
+	_, err = node.RecoverDamagedLog(c.ctx, []topology.Epoch{before.Epoch}, true)
+	require.NoError(t, err)
+	after, err := node.WaitEpoch(c.ctx, 0)
+	require.NoError(t, err)
+	document, _ := node.GetDocument(topology.LostEpochsDocument)
+	lost := topology.ParseLostEpochs(document)
+	require.Equal(t, []bool{true, false}, []bool{lost.Contains(before.Number), lost.Contains(after.Number)}, "%+v", lost)
+}

@@ -7,4 +7,5 @@
 - **Wrong at first:** named tenants looked for the document under their own prefix. The rerun of the tests for a named tenant showed it.
 - **Tests:** `TestPointsThatAForcedRecoveryLosesAreStoredAgain`, which fails without either half, and `TestForcedRemovalRecordsTheEpochsThatAPartitionLacks`. On real nodes no point was missing in 3 runs of 3.
 - **Cost:** those points are computed again. A deletion of them in the lost epochs is undone, as the command says.
-- **Left,** from reading: the recovery of a damaged log without a node ID records no range. Nor does a removal that fails between the survivors' confirmation and that commit, or one whose survivors run an earlier release.
+- **Same mistake elsewhere:** with `--replicas=1`, the recovery of one node's damaged log left all 24 names with 600 of 800 points. It records its range too (`TestRecoveryOfADamagedLogRecordsTheLostEpochs`), and then no point was missing in 2 runs of 2. If its metadata group must wait for other nodes, that command now takes 10 s.
+- **Left,** from reading: no range is recorded if no coordinator commits it within 10 s of the recovery, or if the survivors run an earlier release.
