@@ -73,6 +73,7 @@ type request struct {
 	columns         partition.Samples
 	shares          []share
 	partitionCursor []uint32
+	postponement    postponement
 }
 
 type savedCounts struct {
@@ -124,8 +125,7 @@ func (r *request) saveSamples(ctx context.Context) error {
 	r.removeDroppedRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
-		r.splitSegment(remaining[:length])
-		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {
+		if err := r.saveSegment(ctx, remaining[:length]); err != nil {
 			return err
 		}
 		remaining = remaining[length:]

@@ -208,6 +208,9 @@ func (r *request) attachKeys(share *share) {
 
 func (r *request) refuseOverLimit(share *share) {
 	reply, refusals := &share.reply, &r.batch.Refusals
+	if r.postponeSamples(share, reply.indexes) {
+		return
+	}
 	if refusals.Add(batch.TooManySeries, len(reply.indexes)) {
 		refusals.SetExample(batch.TooManySeries, "%s: %s on node %d", r.describeSample(share, reply.indexes[0]), reply.explanation, share.route.target)
 	}
