@@ -8,3 +8,9 @@
 - **Tests:** "the last sample of one lagging series of 100 completes no for of a condition without bounds" and the three scenarios after it, in `internal/rules/alerting/testdata/fleets.txt`; "the last sample of an alert whose end is held completes no for of a reader without bounds" in `readers.txt`.
 - **Cost:** In a group of 50 series or more with an overdue one, such a start follows up to four more queries, of at most 5 s together. One that is within that series' share of its threshold is as late as the series. With 1,500 hosts on three nodes, three of them 60 to 210 s late, twelve such and bounded rules paged 0.3 to 0.7 s after their step, in one run. Release 518354f paged nine after 0.5 to 0.6 s, and three not within 75 s. Not measured at full size.
 - **What remains:** A start that the absence of an overdue series causes, such as that of a ratio which loses its busiest host. No rule can fix that and page in time. `known.txt` has the expected failure.
+
+## `unless` before a maximum
+
+- **Found by:** a model's independent test. `count(up) > 0 unless max(load) > 5` with `for: 2m` paged while one host of 101 was 75 s late with a spike. The docs had listed it among the conditions with bounds.
+- **Cause:** It holds only if `max(load) <= 5`, which any sample of any host can disprove. So it has no bounds, and it also holds without the overdue series.
+- **It stays open.** The only fix is to wait for every overdue series, which [was undone](one-lagging-host-pages-a-low-count.md#the-wait-without-bounds-was-undone) for all such conditions, and was not tried again. The docs are corrected, and `known.txt` has the expected failure.
