@@ -34,8 +34,6 @@ The documents still promise less than the contract here, with no proof or test:
 
 | Area | Trigger and effect |
 |---|---|
-| Restore | A restore by samples into an empty cluster that is killed holds all alerts of its tenants for 10 minutes, as one by files does |
-| Restore | The successor of a replaced restore is exempt from `import-premature` even if the target's own rule has another interval or expression |
 | Writes | Beside a replica rule, a second pod without start times takes a series over once. Two gateways with one replica label that forward one stream in turns collide |
 | Tenants | A node that is cut off while the cluster gets its first runtime configuration writes without that relabeling. While a member is down or has an invalid file, a token whose file was deleted stays valid. `blocked_queries` is read without the lease |
 | Tenants | An edit on a node that is down counts from its restart, and so replaces a later change. After an upgrade from bbeab1f, new nodes can publish a configuration that was revoked before it |

@@ -65,3 +65,35 @@ func TestRulesRecordTheSenderThatContinuesASecondImport(t *testing.T) {
 	s.writeText(cluster, "anonymous", formatScrapes("load", end+7000, end+5*minute+minute/4))
 	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, cluster.URLs()[0], "count_over_time(total[5m])", end+5*minute))
 }
+
+// The first restore is killed before it has saved a sample, and a sender then gives the cluster a watermark. The later backup has points where the target's own rule runs.
+func TestSuccessorOfAReplacedRestoreMixesNoPointsOfTwoRules(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	newOptions := func(interval, expression string) map[string]any {
+		text := fmt.Sprintf("groups: [{name: g, interval: %s, rules: [{record: total, expr: %s}]}]", interval, expression)
+		return map[string]any{"partitions": 2, "rules": []string{harness.WriteFile(t, "rules.yaml", text)}}
+	}
+	source, target, start := s.startCluster(1, newOptions("1m", "sum(load)")), s.startCluster(1, newOptions("15s", "2 * sum(load)")), s.end-30*minute
+	s.writeText(source, "anonymous", formatScrapes("load", start-5*minute, start+1))
+	s.queryTenant(source, "anonymous", "total", start)
+	s.requireCommand(source, "backup", s3Target)
+	require.True(t, s.runKilled(target, false, func(name string, isDone bool) bool { return name == "begin" && isDone }, "restore", s3Target))
+	s.writeText(target, "anonymous", formatScrapes("load", start, start+minute+1))
+	s.queryTenant(target, "anonymous", "load", start)
+	for from := start; from < s.end; from += 5 * minute {
+		s.writeText(source, "anonymous", formatScrapes("load", from, from+5*minute+1))
+		s.queryTenant(source, "anonymous", "load", from+5*minute)
+	}
+	s.waitUntilStored(source, start+10*minute)
+	s.requireCommand(source, "backup", s3Target)
+	command := s.newCommand(s.startProxy(target.URLs()[0], func(name string, isDone bool) bool {
+		if name == "finish" && !isDone { // It would wait for the sender.
+			harness.AdvanceWatermark(t, target, s.end)
+		}
+		return true
+	}), target.AdminToken, "restore", s3Target)
+	output, err := command.CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "import-premature")
+}

@@ -90,11 +90,21 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 				[]string{ruleset.FormatSelector([]*labels.Matcher{ruleset.NewNameMatcher(name)})}, max(boundary, set.Start.RecordingSince) + 1, set.Start.AlertSince,
 				"the cluster's rules would record those times too; run the command again once they are stored, when the watermark has reached " +
 					formatTime(set.Start.AlertSince+published.GetLateness()+storeInterval),
-				set.Start.AdoptedSourceID, // Its points are at the steps of the adopted rules, and so double none.
+				findExemptSource(set, name),
 			})
 		}
 	}
 	return plan, err
+}
+
+// findExemptSource returns the adopted source, whose points are those of the cluster's rules, unless another rule has taken an adopted name over at the adoption or later.
+func findExemptSource(set *ruleset.Set, name string) string {
+	if _, isRestored := set.Start.Names[name]; isRestored && slices.ContainsFunc(set.Recordings[name].Rules, func(member *ruleset.Rule) bool {
+		return member.Since >= set.Start.RecordingSince-max(member.QueryOffset.Milliseconds(), 0)
+	}) {
+		return ""
+	}
+	return set.Start.AdoptedSourceID
 }
 
 // hasSenderSamples reports whether the cluster knows a producer, or any sample after the imported history is not the output of a rule.

@@ -1,0 +1,71 @@
+package backups
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/test/harness"
+)
+
+// These are expected failures. Each fails once its bug is fixed.
+
+// The backup lacks the input of the alert, so the correct alert fires.
+func TestKilledDownloadHoldsAnUnrelatedAlert(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: High, expr: other > 0}]}]")
+	source, target := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 3, "rules": []string{rules}})
+	s.writeText(source, "anonymous", "load 1\n")
+	s.requireCommand(source, "backup", s3Target)
+	require.True(t, s.runKilled(target, true, func(name string, _ bool) bool { return name == chunkReadStep }, "restore", s3Target))
+	var reply string
+	s.waitForText(func() string {
+		s.writeText(target, "anonymous", "other 1\n")
+		reply = s.getData(target.URLs()[0], "anonymous", "/api/v1/rules", nil)
+		return reply
+	}, `"firing"|a backup is being restored`)
+	require.NotContains(t, reply, `"firing"`)
+}
+
+// A Prometheus forwards a series that the rule records too. The correct restore exits with 0, and saves those samples.
+func TestRestoreBesideSendersRefusesClientSamplesOfARecordedSeries(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-hour
+	s.writeText(source, "anonymous", formatScrapes("load", end-5*minute, end+1)+formatScrapes("total", end-5*minute+7000, end))
+	s.queryTenant(source, "anonymous", "total", end)
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", formatScrapes("other", s.end-minute, s.end+1))
+	s.queryTenant(target, "anonymous", "other", s.end)
+	require.Contains(t, s.requireFailure(target, "restore", s3Target), "import-sources-merge")
+}
+
+// The window of the rule and the age of the backup exceed the retention only together. The correct point stays 480.
+func TestRetentionExpiresTheInputsOfRestoredUnstoredPoints(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: long, expr: 'sum(count_over_time(load[2h]))'}]}]")
+	options := map[string]any{"partitions": 2, "rules": []string{rules}, "retention": "3h"}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-150*minute, s.end+1))
+	s.queryTenant(source, "anonymous", "long", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, 480.0, harness.Query(t, target.URLs()[0], "sum(long)", s.end)["{}"])
+	harness.AdvanceWatermark(t, target, s.end+2*hour)
+	s.queryTenant(target, "anonymous", "long", s.end+2*hour)
+	require.InDelta(t, 240, harness.Query(t, target.URLs()[0], "sum(long)", s.end)["{}"], 200)
+}
+
+// The backup in its target makes the cluster defer its first watermark. The correct count is 20.
+func TestImportBeforeTheFirstWatermarkSkipsTheStepsOfASender(t *testing.T) {
+	t.Parallel()
+	s, directory, rules := newSite(t), t.TempDir(), []string{writeTotalRule(t)}
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-hour-minute, s.end-hour+1))
+	s.queryTenant(source, "anonymous", "load", s.end-hour)
+	s.requireCommand(source, "backup", directory)
+	target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules, "backup-target": directory})
+	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
+	s.importScrapes(target, s.end-hour, s.end+minute/4, "other")
+	require.Empty(t, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
+}
