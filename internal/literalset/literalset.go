@@ -21,8 +21,8 @@ const (
 	MinLength = 16 << 10
 	// maxMaskCount bounds the lookups for one value. IPv4 addresses of one length have at most 19 masks.
 	maxMaskCount = 64
-	// wildcard stands for an unescaped dot, which matches any character.
-	wildcard       = utf8.RuneError
+	// wildcard stands for an unescaped dot, which matches any character. UTF-8 has no such byte.
+	wildcard       = 0xff
 	metacharacters = `\.+*?()|[]{}^$`
 )
 
@@ -91,12 +91,13 @@ func trimGroup(pattern string) string {
 
 // parsePattern fills s.masks, and s.values unless that is nil. It returns the number of alternatives, or 0 if any is no literal.
 func (s *set) parsePattern(pattern string) (count int) {
-	if !utf8.ValidString(pattern) || strings.Contains(pattern, string(wildcard)) {
+	if !utf8.ValidString(pattern) {
 		return 0
 	}
 	pattern = trimGroup(trimGroup(pattern)) // A dashboard may put its own group around a variable's.
 	var value []byte
 	var mask []int
+	countedBytes, characterCount := 0, 0 // Of value, up to its last wildcard.
 	for index := 0; index <= len(pattern); index++ {
 		switch {
 		case index == len(pattern) || pattern[index] == '|':
@@ -104,10 +105,12 @@ func (s *set) parsePattern(pattern string) (count int) {
 				return 0
 			}
 			value, mask, count = value[:0], mask[:0], count+1
+			countedBytes, characterCount = 0, 0
 		case !isMetacharacter[pattern[index]]:
 			value = append(value, pattern[index])
 		case pattern[index] == '.':
-			mask, value = append(mask, utf8.RuneCount(value)), utf8.AppendRune(value, wildcard)
+			countedBytes, characterCount = len(value), characterCount+utf8.RuneCount(value[countedBytes:])
+			mask, value = append(mask, characterCount), append(value, wildcard)
 		case pattern[index] == '\\' && index+1 < len(pattern) && strings.IndexByte(metacharacters+"/-:", pattern[index+1]) >= 0:
 			index++
 			value = append(value, pattern[index])
@@ -152,9 +155,11 @@ func (s *set) containsValue(value string) bool {
 		masked, position := buffer[:0], 0
 		for _, character := range value {
 			if len(mask) > 0 && mask[0] == position {
-				character, mask = wildcard, mask[1:]
+				masked, mask = append(masked, wildcard), mask[1:]
+			} else {
+				masked = utf8.AppendRune(masked, character)
 			}
-			masked, position = utf8.AppendRune(masked, character), position+1
+			position++
 		}
 		if _, found := s.values[string(masked)]; found {
 			return true

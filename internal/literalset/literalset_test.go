@@ -60,3 +60,16 @@ func FuzzSetsEqualRegularExpressions(f *testing.F) {
 		requireEqualMatches(t, start+strings.Repeat("x|", minValueCount)+end, value)
 	})
 }
+
+func TestListWithAReplacementCharacterIsASet(t *testing.T) {
+	pattern := strings.Repeat("x|", minValueCount) + "a\ufffd|b.\ufffd"
+	require.True(t, requireEqualMatches(t, pattern, "a\ufffd", "ab", "bc\ufffd", "b\ufffd\ufffd", "b\ufffdc", "bcc"))
+}
+
+// A parse that counts the characters again at each dot takes hours.
+func TestValueWithMillionsOfDotsIsParsed(t *testing.T) {
+	matcher, err := NewMatcher(labels.MatchRegexp, "query", "a|"+strings.Repeat("é.", 2<<20))
+	require.NoError(t, err)
+	require.True(t, matcher.Matches(strings.Repeat("éü", 2<<20)))
+	require.False(t, matcher.Matches(strings.Repeat("üé", 2<<20)))
+}

@@ -5,5 +5,5 @@
 - **Cause:** Both join values to one pattern. Only a list of over 256 values became a hash set; a shorter one was compiled, at over 100 bytes for each character.
 - **Fix:** A list of 16 KiB or more is a set too, wherever it is parsed. Long equalities beside a regular expression are not joined with it. The runs now peak at 111 and 39 MiB, and the export is complete.
 - **Cost:** Such a list no longer names its partitions or its index entries, as a list of over 256 values never did.
-- **Left:** An export still compiles a page's values if one has the character U+FFFD, which sets use for a dot. That was not run.
-- **Tests:** `TestFewLongValuesAreASet`, `TestLongEqualitiesAreNotCompiled`.
+- **Found in the fix,** by a model's independent test: A value with U+FFFD was still compiled, since sets used that character for a dot; they now use a byte that UTF-8 lacks. And the parse counted a value's characters again at each dot, so a query of 600 KB kept a core busy long after its timeout. It now keeps a running count.
+- **Tests:** `TestListWithAReplacementCharacterIsASet`, `TestValueWithMillionsOfDotsIsParsed`, `TestFewLongValuesAreASet`, `TestLongEqualitiesAreNotCompiled`.
