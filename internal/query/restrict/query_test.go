@@ -52,7 +52,13 @@ func TestLongEqualitiesAreNotCompiled(t *testing.T) {
 	merged := NewFilter(Filter{long, {labels.MustNewMatcher(labels.MatchEqual, "query", "b")}})
 	require.Len(t, merged, 1)
 	require.Less(t, compiler.EstimatePatternBytes(merged[0][0].Value), int64(1<<20))
-	require.Len(t, NewFilter(Filter{long, {labels.MustNewMatcher(labels.MatchRegexp, "query", "b+")}}), 2)
+
+	mixed := Filter{long, {labels.MustNewMatcher(labels.MatchRegexp, "query", "b+")}}
+	require.Less(t, testing.AllocsPerRun(1, func() { merged = NewFilter(mixed) }), 50.0)
+	require.Len(t, merged, 1)
+	for value, expected := range map[string]bool{long[0].Value: true, "bb": true, "ab": false, "": false} {
+		require.Equal(t, expected, merged[0][0].Matches(value))
+	}
 }
 
 func TestUnionAfterAGroupModifierIsNoLabelList(t *testing.T) {

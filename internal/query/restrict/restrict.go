@@ -46,14 +46,30 @@ func NewFilter(selectors [][]*labels.Matcher) Filter {
 		}
 	}
 	pattern := strings.Join(patterns, "|")
-	if literalLength >= literalset.MinLength && literalset.CountValues(pattern) == 0 { // No memory is reserved for compiling an equality.
-		return selectors
+	if literalLength >= literalset.MinLength && literalset.CountValues(pattern) == 0 { // No memory is reserved here for compiling an equality.
+		return Filter{{newUnionMatcher(selectors, pattern)}}
 	}
 	merged, err := literalset.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, pattern)
 	if err != nil {
 		return selectors
 	}
 	return Filter{{merged}}
+}
+
+// newUnionMatcher returns the matcher of pattern, which joins the single matchers of selectors, without compiling it.
+func newUnionMatcher(selectors [][]*labels.Matcher, pattern string) *labels.Matcher {
+	isListed := map[string]bool{}
+	var expressions []*labels.Matcher
+	for _, matchers := range selectors {
+		if matchers[0].Type == labels.MatchEqual {
+			isListed[matchers[0].Value] = true
+		} else {
+			expressions = append(expressions, matchers[0])
+		}
+	}
+	return literalset.NewFunctionMatcher(labels.MatchRegexp, selectors[0][0].Name, pattern, func(value string) bool {
+		return isListed[value] || slices.ContainsFunc(expressions, func(matcher *labels.Matcher) bool { return matcher.Matches(value) })
+	})
 }
 
 // Intersect returns the filter that admits the series that both f and other admit.
