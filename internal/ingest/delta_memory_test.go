@@ -112,7 +112,8 @@ func measureChurnInShares(t *testing.T, senders ...string) float64 {
 }
 
 func TestChurnThroughSeveralSendersLeavesMemoryForWrites(t *testing.T) {
-	for _, senders := range []string{"ab", "abc", "abcdefgh"} {
-		require.InDelta(t, 1.8, measureChurnInShares(t, strings.Split(senders, "")...), 0.2, senders)
+	// The budget has five shares. A lower use would refuse the constant series of replaced senders.
+	for senders, expectedShares := range map[string]float64{"ab": 1.9, "abc": 2.1, "abcdefgh": 2.5} {
+		require.InDelta(t, expectedShares, measureChurnInShares(t, strings.Split(senders, "")...), 0.1, senders)
 	}
 }

@@ -102,7 +102,7 @@ func TestWritesInFlightExceedTheLimitOnProducers(t *testing.T) {
 	require.Equal(t, 2*maxProducers, cluster.nodes[0].partitions.CountProducers(), "the correct count is at most %d", maxProducers)
 }
 
-// The limit counts three quarters of the ownerships of a series with senders.
+// The limit counts half of the ownership of each sender.
 func TestChurnOfMergedStreamsExceedsTheShareOfOwnerships(t *testing.T) {
 	require.Greater(t, measureChurnInShares(t, ""), 1.5, "the correct use is under 1.5 shares")
 }

@@ -36,8 +36,7 @@ func (s *Set) getWindowShareBytes() int64 {
 }
 
 // MeasureOwnerships returns the memory of one for each OTLP series of the lateness window in all replicas, and their share of the budget.
-// A replica counts at least three quarters of those and of its senders', so that no number of senders fills the budget.
-// The rest is left for the replaced senders of active series.
+// That of each sender counts half, since it comes without the index and the samples of a series.
 func (s *Set) MeasureOwnerships() (usedBytes, shareBytes int64) {
 	return s.ownershipBytes.Load(), s.getWindowShareBytes()
 }

@@ -25,7 +25,7 @@ func (r *Replica) publishOwnershipBytes(sizeBytes int) {
 
 func (r *Replica) chargeMemory() {
 	streamBytes, streamPageBytes := r.senderStreams.getSizeBytes()
-	r.publishOwnershipBytes(max(r.instruments.getPageBytes(), (r.instruments.getPageBytes()+streamPageBytes)/4*3))
+	r.publishOwnershipBytes(r.instruments.getPageBytes() + streamPageBytes/2)
 	r.deltaCharge.setSize(r.set.deltaMemory, r.deltas.GetSizeBytes())
 	r.metadataCharge.setSize(r.set.metadataMemory, r.metadata.otherBytes)
 	r.arrivalCharge.setSize(r.set.arrivalMemory, r.selections.Arrivals.GetSizeBytes())
