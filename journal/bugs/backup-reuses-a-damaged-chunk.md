@@ -11,4 +11,15 @@
 
 ## Cost
 
+A backup of 284 MiB that uploads 0.2 MiB, by the command of release 60c1749 and the new one in turns, four times each. The node, the command and SeaweedFS shared 2 cores of an AMD EPYC, and the chunks were in the page cache. At this size, every chunk in S3 is read too.
+
+| | 60c1749 | New |
+|---|---|---|
+| Directory, wall time | 0.16 to 0.21 s | 0.33 to 0.40 s |
+| Directory, CPU of the command | 0.13 to 0.16 s | 0.43 to 0.53 s |
+| S3, wall time | 0.21 to 0.26 s | 0.87 to 0.98 s |
+| S3, CPU of the command | 0.12 to 0.15 s | 0.66 to 0.75 s |
+
+So the read ran at 1.5 GB/s from the directory, and at 0.43 GB/s from S3. Larger backups and the schedule, which reads two chunks at a time, were not measured. At those rates, 15 days of Moraine (2.3 TB) would take 26 minutes in each backup to a directory, or as long as its disk needs. In S3 they would take 90 minutes, which no hourly schedule allows; the slice takes 42 s.
+
 The first backup to S3 after an upgrade reads all that it reuses, and so does the one after a backup of an earlier release. Each backup lists the chunks once more. A manifest of S3 grows by 20 bytes for each chunk; earlier releases ignore those.

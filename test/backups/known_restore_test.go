@@ -1,10 +1,13 @@
 package backups
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
 
@@ -68,4 +71,50 @@ func TestImportBeforeTheFirstWatermarkSkipsTheStepsOfASender(t *testing.T) {
 	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
 	s.importScrapes(target, s.end-hour, s.end+minute/4, "other")
 	require.Empty(t, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
+}
+
+// The watermark waits for the sender of load, but the rules skip to the end of the import. The correct count is 20.
+func TestPartialImportAfterARestoreSkipsTheStepsOfABacklog(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-30*minute
+	s.writeText(source, "anonymous", formatScrapes(`load{job="a"}`, end-5*minute, end+1))
+	s.queryTenant(source, "anonymous", "total", end)
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	s.importScrapes(target, end, s.end+minute/4, `other{job="b"}`)
+	s.writeText(target, "anonymous", formatScrapes(`load{job="a"}`, end, s.end+1))
+	harness.AdvanceWatermark(t, target, s.end)
+	require.Empty(t, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
+}
+
+// One sample of a delayed exporter precedes the watermark of the backup. The correct restore exits with 1, and names the rule.
+func TestDelayedSampleHidesThePointsThatARestoreFollows(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), harness.WriteFile(t, "rules.yaml", "groups: [{name: g, interval: 1m, rules: [{record: total, expr: 'sum(count_over_time(load[1h]))'}]}]")
+	options := map[string]any{"partitions": 2, "rules": []string{rules}}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-30*minute
+	s.writeText(source, "anonymous", formatScrapes("load", end-30*minute, end+minute/2))
+	s.queryTenant(source, "anonymous", "total", end+minute/4)
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", fmt.Sprintf("load{job=\"delayed\"} 1 %d\n", end+10_000)+formatScrapes("load", end+minute/2, s.end+1))
+	s.queryTenant(target, "anonymous", "load", s.end)
+	s.waitUntilStored(target, end+15*minute)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, 60.0, harness.Query(t, target.URLs()[0], "sum(total)", end+15*minute)["{}"], "the samples give 182")
+}
+
+// The import has one of the two metrics of a producer. The correct reply to the backlog of the other is 204.
+func TestImportOfOneMetricAfterARestoreEndsTheWaitForItsProducer(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-30*minute
+	s.writeText(source, "anonymous", formatScrapes("load", end-5*minute, end+1)+formatScrapes("other", end-5*minute, end+1))
+	s.queryTenant(source, "anonymous", "load", end)
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	s.importScrapes(target, end, s.end, "other")
+	reply, err := harness.Send(http.MethodPost, target.URLs()[0]+"/api/v1/import/prometheus", formatScrapes("load", end, s.end), tenant.Header, resolveTenant("anonymous"))
+	require.NoError(t, err)
+	require.Contains(t, reply.Body, "sample-too-late")
 }
