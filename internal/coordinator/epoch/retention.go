@@ -82,8 +82,10 @@ func (d *Driver) canLowerCutoff(isSizeLimited bool, now int64) bool {
 // twice the rate of the monotonic clock. The skipped span holds no samples, so that costs no space.
 func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
 	elapsed := now - max(d.openedAt, d.startedAt)
-	lag := d.opened.RetentionLag + nextWatermark - d.opened.Watermark - 2*elapsed
-	if d.opened.LiveWatermark == 0 || lag <= maxRetentionStep {
+	// The time since a restored backup with recorded points is a downtime too: its unstored points still need their inputs.
+	restoredTime := metadata.ParseTimeDocument(d.catalog.Documents[metadata.MinSettledTimeKey].Value)
+	lag := d.opened.RetentionLag + nextWatermark - max(d.opened.Watermark, restoredTime) - 2*elapsed
+	if (d.opened.LiveWatermark == 0 && restoredTime == 0) || lag <= maxRetentionStep {
 		return 0
 	}
 	return lag

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 const hour = 3_600_000
@@ -137,6 +138,21 @@ func TestInputsOfRecordingRulesExpireOnlyAfterTheirStepsAreStored(t *testing.T) 
 			require.GreaterOrEqual(t, s.state.Opened.RetentionCutoff, cutoff, inputAge)
 		}
 		require.Equal(t, expectedSpan, s.getRetainedSpan(), inputAge)
+	}
+}
+
+// The cluster has never been current. Its watermark jumps by two hours, to the clock.
+func TestRetentionFollowsTheJumpAfterARestoreOfRecordedPointsSlowly(t *testing.T) {
+	const backupTime = testClock - 2*hour
+	for settledTime, expectedCutoff := range map[int64]int64{0: testClock - hour, backupTime - topology.MaxLateness: backupTime - hour} {
+		s := newScenario(t)
+		s.state.Opened.Watermark = backupTime
+		s.state.Catalog.Documents = map[string]metadata.Document{metadata.MinSettledTimeKey: {Value: fmt.Append(nil, settledTime)}}
+		s.startTerm()
+		s.driver.machine.Observe(watermark.Observation{Now: s.now, Clock: testClock, MinWatermark: testClock})
+		s.wait(10_000)
+		require.InDelta(t, testClock, s.state.Opened.Watermark, 120_000)
+		require.InDelta(t, expectedCutoff, s.state.Opened.RetentionCutoff, 120_000, "settled time %d", settledTime)
 	}
 }
 
