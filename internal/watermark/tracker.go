@@ -100,7 +100,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 		p.lastHeard, p.lastEntry = t.clock, t.entryCount
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
-	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
+	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap()
 	if !t.isInHistory && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
 		if faultStart := t.getFaultStart(p.firstSeen); faultStart < write.Timestamp {
 			p.startBacklogAt(faultStart, t.servingTime)
@@ -114,8 +114,11 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now, t.entryCount)
-	if hasRestarted {
+	if hasRestarted && len(t.faultHolds) == 0 {
 		p.settled = scrape{timestamp: write.Timestamp} // No scrape is missing since it signed off.
+	} else if hasRestarted { // The missing scrapes were first sent during the faults, with at most the age of this write.
+		age := max(t.clock-write.Timestamp, 0)
+		p.settled.timestamp = max(p.settled.timestamp, min(t.getFaultStart(write.Timestamp), write.Timestamp)-age)
 	}
 	if isNewScrape {
 		p.hasArrivedLate = write.Timestamp <= t.watermark
