@@ -6,5 +6,5 @@
 - **Fix:** The gap starts with the faults, less the age of the write that returns. A backlog of the faults is protected as before. The pause is no interval.
 - **Failed attempt:** Taking the producer's measured lag for that age. It passed in the simulation, but real nodes still reached 101 and 153 s: the lag of a producer that has ended within loaded history is measured only when the cluster becomes current.
 - **Wrong guess:** The first simulation had one outage, and passed without the fix. A producer that has ended gets no backlog from the fault in which it returns, only from the next, and a real restart reports several.
-- **Result:** Both cases stay under 14 s on a real node, in one run each.
+- **Result:** Both cases stay under 14 s on a real node, in one run each. The 40,000 simulated histories of 1,000 seeds refuse 139 before and after; they have no stale markers.
 - **Tests:** `TestProducerThatSignedOffAndReturnsInAFaultHoldsNothingFromBeforeIt`, `TestAbsenceAfterStaleMarkersIsNoPeriod`; `TestProducerThatSignedOffKeepsItsBacklogOfALongOutage` guards the samples.

@@ -26,3 +26,5 @@
 - **Test:** `TestRepeatedFiringLastsUntilTheNextFlushOfItsGroup`.
 - **Cost:** The page is up to `group_interval` late. If the group was gone already, the firing is extended for nothing, and inhibits for that long. Such a start causes a `GET` of the status every 5 s for `group_wait`, and one list of alerts.
 - **What remains, from reading the code:** The times are not saved, so a failover within that `group_wait` loses the extension. There is none for a `group_interval` of 20 minutes or more, or if a proxy refuses the `GET`s.
+
+A model's independent test of the extension showed its cost with a real Alertmanager. The lengthened firing had paged in a new group, and was extended anyway. An alert that it inhibits, and that started 135 s after its true end, paged after 185 s instead of 35 s, with a `group_interval` of 150 s. The extension stays, since a late page is less harmful than a missed one.
