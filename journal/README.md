@@ -196,7 +196,8 @@ One file for each design decision: the problem, the options with their measureme
 - [unreleased-branch](unreleased-branch.md): The work after bbeab1f that CI refused
 - [open-after-version-6](open-after-version-6.md): What the fixes of cluster version 6 left open, replaced and cost
 - [open-after-version-7](open-after-version-7.md): The same for version 7
-- [open-after-version-8](open-after-version-8.md): The same for version 8, with all that is still open
+- [open-after-version-8](open-after-version-8.md): The same for version 8
+- [open-after-version-9](open-after-version-9.md): The same for version 9, with all that is still open
 
 ## Parameters
 

@@ -1,6 +1,6 @@
 # What the fixes of cluster version 8 left open, replaced and cost
 
-The [known issues](../docs/known-issues.md) list the open bugs that a run or a test has shown. This entry has the rest, for the next fixes. It replaces the open lists of [version 7](open-after-version-7.md).
+This is the state at release 60c1749. [A later entry](open-after-version-9.md) has what is still open. It replaces the open lists of [version 7](open-after-version-7.md).
 
 ## Attempts that failed
 

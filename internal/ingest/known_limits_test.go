@@ -104,7 +104,7 @@ func TestWritesInFlightExceedTheLimitOnProducers(t *testing.T) {
 
 // The limit counts half of the ownership of each sender.
 func TestChurnOfMergedStreamsExceedsTheShareOfOwnerships(t *testing.T) {
-	require.Greater(t, measureChurnInShares(t, ""), 1.5, "the correct use is under 1.5 shares")
+	require.InDelta(t, 1.8, measureChurnInShares(t, ""), 0.2, "the correct use is under 1.5 shares")
 }
 
 // A job of 10 series starts every 15 s, and has two scrapes and no stale marker. At most 160 series are active without the outage.

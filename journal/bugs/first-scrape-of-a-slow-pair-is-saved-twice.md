@@ -31,4 +31,4 @@ Replica a sends a value at 0 s, and b one at 150 s. Nothing else arrives before 
 | The interval is 300 s, and both are alive | Is b's copy of the first scrape, and must not count |
 | The interval is 100 s. Replica a has died, and b has started late | Follows a missed scrape of a, and must count, or the gap exceeds two intervals plus 6 s |
 
-An answer at 200 s must hold every sample that was acknowledged 30 s earlier, and has the same input in both. So it is wrong in one. Such a pair of histories exists whenever b's value comes over 36 s after a's first one, and over 30 s before its second. Removing the value later would shorten the error, but a later epoch must hold every sample of an earlier one. Intervals up to 66 s are outside this proof, which no other model has checked.
+An answer at 200 s must hold every sample that was acknowledged 30 s earlier, and has the same input in both. So it is wrong in one. Such a pair of histories exists if b's value comes over 36 s after a's first one, over 30 s before its second, and within three quarters of the interval. It assumes that this value is acknowledged at once; a 503 would stall b's queue. Removing the value later would shorten the error, but a later epoch must hold every sample of an earlier one. Intervals up to 66 s, and so Prometheus's default, are outside this proof. Another model has checked it.

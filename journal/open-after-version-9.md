@@ -1,0 +1,57 @@
+# What the fixes of cluster version 9 left open, replaced and cost
+
+The [known issues](../docs/known-issues.md) list the open bugs that a run or a test has shown. This entry has the rest, for the next fixes. It replaces the open lists of [version 8](open-after-version-8.md), whose failed attempts still stand.
+
+## Attempts that failed
+
+| Bug | Attempt |
+|---|---|
+| A backlog of short series without stale markers exceeds a series limit | [Counting by event time](bugs/backlog-exceeds-the-series-limit.md) saved it, but let a late sender create 10,000 series under a limit of 200 |
+| Retries meet short outages for over 9 minutes | [The attempt that keeps the samples](bugs/retries-meet-short-outages.md) left the watermark 1,230 s old beside one dead host |
+| A series that began in an outage is refused | [A longer hold](bugs/unseen-series-is-refused-during-a-catch-up.md) deadlocked with `write-window-full` |
+| A sender of history that stays behind holds a new cluster | [A shorter wait](bugs/history-sender-pauses.md) refused senders that were slow for a while |
+| Late pushes hold the watermark after recurring outages | [Two attempts](bugs/late-pushes-hold-the-watermark-after-recurring-outages.md) raised the refusals, one from 139 to 346 of 40,000 |
+| Founders that lose all their files found a second cluster | [Two attempts](bugs/wiped-peers-found-a-second-cluster-after-a-full-stop.md) broke the documented set-up. The proof there was checked; it does not cover a backup target that survives |
+| A slow pair saves its first scrape twice | [Holding it](bugs/first-scrape-of-a-slow-pair-is-saved-twice.md) lost the value of a one-shot sender |
+| A pair's late stale marker stands | A record of gaps passed as a prototype, but needs a bound, an expiry and a checkpoint. It can be fixed |
+| Restored OTLP streams beyond 65,536 shapes merge | Without the bound, a million shapes take 107 MB in each replica. It can be fixed at that cost. The proof for streams from before cluster version 5 was checked |
+| A disproved low total does not end | Ending it resolved the true alert of a dead host for 90 s |
+| A failing Alertmanager misses firings | Keeping them left the working one with 26 of 82 changes. A replay from `ALERTS` was not tried |
+| An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
+
+No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, the four cases of the runtime configuration, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders were found last, and have had no attempt of their own.
+
+## Open, from reading the code
+
+| Area | Trigger and effect |
+|---|---|
+| Alerts | The extension of a repeated firing is lost in a failover within its `group_wait`. A slow correction stays in its group while 8 others run in the background. An alert rule that is added after an import, before the watermark is current, starts with the tenant's first ones |
+| Writes | In a cluster, series over a limit can be refused before the stale markers of the same request have reached another leader. A long backlog may exceed the limits on producers and OTLP ownerships as it does that on series. One in 4,096 unrelated streams of a replica counts as another pod |
+| Watermark | Behind a proxy, any successful request of equal length ends the hold of a refused one. A broken node that only reports an overload holds the watermark without a bound |
+| Recovery | No lost epochs are recorded if no coordinator commits them within 10 s |
+| Restore | The restore of another tenant from a newer backup ends the wait for the senders of the first. An outage of 45 to 60 minutes may expire the inputs of unstored points whose window is near the retention |
+| Reads | `blocked_queries` is read without the lease. Text federation repeats `# TYPE` for a name with floats and histograms. Histograms that relabeling drops are reported as written samples |
+
+## Seen, and not traced
+
+- A backup from the 100 s after an outage lacks the `ALERTS` steps of readers that still wait. The restored cluster never writes them, and shows 5 minutes of false firing. Both such backups of one record did that.
+- A reader of `ALERTS` ended during a true firing, once. Another paged 52 s late during an upgrade, once.
+- Rules that were loaded 40 s after a restore left a gap of two points, once.
+- An export of 3,000 series with 300,000 label names took 120 s. With 450,000 ownerships in one series, another tenant's writes took 2.7 s.
+- `sum` over native histograms with bucket offsets near 2^31 gets 422.
+- The leads of version 8 about `vmctl` and a rolling restart beside late producers.
+
+## Changed tests
+
+Models that had not written them read the changes of existing tests.
+
+| Test | Change | Verdict of the review |
+|---|---|---|
+| `checkHoldEnds` | Its first version is back. The seed that had failed showed a real refusal | Stricter after a fault, but not in every history |
+| `TestRepetitionAfterARestoreIsNoNewDeletion` | 24 cases instead of 4 | Stricter |
+| `TestRandomHistories` of alerts | None | Its bound on delays hid no other wait in 3,980 transitions, and is over 30 s looser than needed for 1,649 |
+| The expected failure of a long overload | Its workload gains a timeout each minute, and the former one must pass | As strict, but it has no control of 15 minutes any more |
+| `TestChurnOfMergedStreamsExceedsTheShareOfOwnerships` | Narrowed with its fix | It had lost its upper bound, which is back |
+| Two tests of backups with a mock store | They allow for the new reads of chunks | As strict, and one is stricter |
+| `TestHistoryOfAPair` | Its cases run in turn. On two cores they had waited until their samples were too late | As strict |
+| The run of the backups' tests for a named tenant | A new pattern also skipped an older test | Weaker, and repaired |
