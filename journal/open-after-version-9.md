@@ -55,3 +55,4 @@ Models that had not written them read the changes of existing tests.
 | Two tests of backups with a mock store | They allow for the new reads of chunks | As strict, and one is stricter |
 | `TestHistoryOfAPair` | Its cases run in turn. On two cores they had waited until their samples were too late | As strict |
 | The run of the backups' tests for a named tenant | A new pattern also skipped an older test | Weaker, and repaired |
+| `TestChurnThroughSeveralSendersLeavesMemoryForWrites` | New, and then changed with the repair of its fix | Weaker than its first version: up to 2.6 shares instead of 2.0, which [lets heavy churn cause 503](bugs/churn-through-replicas-stops-all-writes.md) |

@@ -101,6 +101,29 @@ func TestProducerThatSignedOffKeepsItsBacklogOfALongOutage(t *testing.T) {
 	}
 }
 
+func TestDelayedProducerThatSignedOffKeepsItsBacklogIfItsCurrentScrapeComesFirst(t *testing.T) {
+	t.Parallel()
+	const id, delay, interval = 100, 510 * second, 15 * second
+	f := newLiveFleet(8)
+	for range 12 {
+		f.save(Write{Producer: id, Timestamp: f.clock - delay, Samples: scrapeSize})
+		f.run(interval)
+	}
+	markerTime := f.clock - delay
+	f.save(Write{Producer: id, Timestamp: markerTime, Samples: scrapeSize, StaleMarkers: scrapeSize})
+	f.run(5 * second)
+	f.stopCluster(110 * second)
+	f.run(second)
+	returnTime := f.clock
+	f.save(Write{Producer: id, Timestamp: returnTime, Samples: scrapeSize})
+	f.stopCluster(second) // A restart reports several faults.
+	f.run(interval)
+	for timestamp := markerTime + interval; timestamp < returnTime; timestamp += interval {
+		f.save(Write{Producer: id, Timestamp: timestamp, Samples: scrapeSize})
+	}
+	require.Empty(t, f.refusedIDs)
+}
+
 func TestProducerThatSignedOffLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(8)

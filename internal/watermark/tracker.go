@@ -116,8 +116,8 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	p.trackTrailingSender(write.Timestamp, t.watermark, now, t.entryCount)
 	if hasRestarted && len(t.faultHolds) == 0 {
 		p.settled = scrape{timestamp: write.Timestamp} // No scrape is missing since it signed off.
-	} else if hasRestarted { // The missing scrapes were first sent during the faults, with at most the age of this write.
-		age := max(t.clock-write.Timestamp, 0)
+	} else if hasRestarted { // The missing scrapes were first sent during the faults, with its last lag or the age of this write.
+		age := max(t.clock-write.Timestamp, p.catchUp.lag, 0)
 		p.settled.timestamp = max(p.settled.timestamp, min(t.getFaultStart(write.Timestamp), write.Timestamp)-age)
 	}
 	if isNewScrape {
