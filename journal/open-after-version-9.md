@@ -11,6 +11,7 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | A series that began in an outage is refused | [A longer hold](bugs/unseen-series-is-refused-during-a-catch-up.md) deadlocked with `write-window-full` |
 | A sender of history that stays behind holds a new cluster | [A shorter wait](bugs/history-sender-pauses.md) refused senders that were slow for a while |
 | Late pushes hold the watermark after recurring outages | [Two attempts](bugs/late-pushes-hold-the-watermark-after-recurring-outages.md) raised the refusals, one from 139 to 346 of 40,000 |
+| A producer that has ended and returns in a fault holds the watermark | [Three versions](bugs/returning-producer-holds-the-watermark.md) were undone: two refused the backlog of a delayed producer |
 | Founders that lose all their files found a second cluster | [Two attempts](bugs/wiped-peers-found-a-second-cluster-after-a-full-stop.md) broke the documented set-up. The proof there was checked; it does not cover a backup target that survives |
 | A slow pair saves its first scrape twice | [Holding it](bugs/first-scrape-of-a-slow-pair-is-saved-twice.md) lost the value of a one-shot sender |
 | A pair's late stale marker stands | A record of gaps passed as a prototype, but needs a bound, an expiry and a checkpoint. It can be fixed |

@@ -55,35 +55,6 @@ func (f *fleet) signOff(s *sender, duration int64) {
 	s.next = s.resumeAt
 }
 
-func TestProducerThatSignedOffAndReturnsInAFaultHoldsNothingFromBeforeIt(t *testing.T) {
-	t.Parallel()
-	for _, absence := range []int64{480 * second, 510 * second, 540 * second} {
-		f := newLiveFleet(8)
-		f.signOff(f.senders[0], absence)
-		f.senders[0].resumeAt += 15 * second
-		f.run(absence - 50*second)
-		f.stopCluster(40 * second)
-		f.run(40 * second)
-		f.stopCluster(2 * second)
-		f.run(20 * second)
-		f.resetStatistics()
-		f.run(5 * minute)
-		require.LessOrEqual(t, f.maxAge, 30*second, absence)
-	}
-}
-
-func TestAbsenceAfterStaleMarkersIsNoPeriod(t *testing.T) {
-	t.Parallel()
-	f := newLiveFleet(8)
-	returning := f.senders[0]
-	for range 3 {
-		f.signOff(returning, 4*minute)
-		f.run(4*minute + 10*second)
-	}
-	tracker := &f.trackers[returning.id%4]
-	require.LessOrEqual(t, tracker.producers[tracker.indexes[returning.id]].getPeriod(), 2*returning.interval)
-}
-
 // The backlog arrives newest first, and its oldest scrape after the time to return.
 func TestProducerThatSignedOffKeepsItsBacklogOfALongOutage(t *testing.T) {
 	t.Parallel()

@@ -246,25 +246,20 @@ func TestSlowMajorityAgesTheWatermarkOfCurrentProducers(t *testing.T) {
 	}
 }
 
-// Its lag is first measured when the cluster becomes current, so it looks like a delayed producer. The correct age is at most 30 s.
-func TestProducerThatSignedOffInHistoryAndReturnsInAFaultHoldsTheWatermark(t *testing.T) {
+// Nothing is queued, so the correct age is at most 30 s.
+func TestProducerThatSignedOffAndReturnsInAFaultHoldsTheWatermark(t *testing.T) {
 	t.Parallel()
-	const id, interval = 100, 20 * second
-	f := newFleet()
-	f.addSenders(8, sender{interval: interval, next: startClock - 25*minute, speed: 1000})
-	markerTime := startClock - 420*second
-	for timestamp := startClock - 25*minute; timestamp < markerTime; timestamp += interval {
-		f.save(Write{Producer: id, Timestamp: timestamp, Samples: scrapeSize})
+	for _, absence := range []int64{480 * second, 510 * second, 540 * second} {
+		f := newLiveFleet(8)
+		f.signOff(f.senders[0], absence)
+		f.senders[0].resumeAt += 15 * second
+		f.run(absence - 50*second)
+		f.stopCluster(40 * second)
+		f.run(40 * second)
+		f.stopCluster(2 * second)
+		f.run(20 * second)
+		f.resetStatistics()
+		f.run(5 * minute)
+		require.Greater(t, f.maxAge, 30*second, "unexpected pass for an absence of %d ms", absence)
 	}
-	f.save(Write{Producer: id, Timestamp: markerTime, Samples: scrapeSize, StaleMarkers: scrapeSize})
-	f.run(110 * second)
-	require.LessOrEqual(t, f.getAge(), 30*second)
-	f.stopCluster(40 * second)
-	f.run(5 * second)
-	f.addSenders(1, sender{interval: interval, next: f.clock, speed: 50})[0].id = id
-	f.run(30 * second)
-	f.stopCluster(2 * second)
-	f.resetStatistics()
-	f.run(5 * minute)
-	require.Greater(t, f.maxAge, 30*second, "unexpected pass")
 }

@@ -212,11 +212,7 @@ func (p *producer) continuesInOrder(timestamp, servingTime int64) bool {
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
 	step := write.Timestamp - p.newest.timestamp
 	p.retireNewest()
-	if p.isSignedOff() { // The time until it returns is no interval.
-		p.lastGap = 0
-	} else {
-		p.learnInterval(step, servingTime-p.newest.heardAt)
-	}
+	p.learnInterval(step, servingTime-p.newest.heardAt)
 	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
 		p.anchor, p.anchorArrival = write.Timestamp, now
 	}

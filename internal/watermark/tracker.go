@@ -100,7 +100,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 		p.lastHeard, p.lastEntry = t.clock, t.entryCount
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
-	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap()
+	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
 	if !t.isInHistory && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
 		if faultStart := t.getFaultStart(p.firstSeen); faultStart < write.Timestamp {
 			p.startBacklogAt(faultStart, t.servingTime)
@@ -114,11 +114,8 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now, t.entryCount)
-	if hasRestarted && len(t.faultHolds) == 0 {
+	if hasRestarted {
 		p.settled = scrape{timestamp: write.Timestamp} // No scrape is missing since it signed off.
-	} else if hasRestarted { // The missing scrapes were first sent during the faults, with its last lag or the age of this write.
-		age := max(t.clock-write.Timestamp, p.catchUp.lag, 0)
-		p.settled.timestamp = max(p.settled.timestamp, min(t.getFaultStart(write.Timestamp), write.Timestamp)-age)
 	}
 	if isNewScrape {
 		p.hasArrivedLate = write.Timestamp <= t.watermark

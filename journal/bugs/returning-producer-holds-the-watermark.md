@@ -1,11 +1,19 @@
-# A producer that ended with stale markers and returned in a fault held the watermark
+# A producer that ends with stale markers and returns in a fault holds the watermark
 
 - **Found by:** a model's independent test.
-- **Showed as:** With `--partition-label pod` and ordinary pod churn, an outage of 40 s left the watermark up to 182 s old, and instant queries were refused. With the default label, targets that had ended 5 to 10 minutes before gave 107 s. Nothing was queued.
-- **Cause:** Outside a fault, the time between a producer's last stale markers and its return is no gap. Within one, all of it was, so the next fault protected samples from minutes before the first. Such pauses were also learned as the producer's period, which is the timeout of its gaps.
-- **Fix:** The gap starts with the faults, less the producer's last lag or the age of the write that returns, whichever is larger. A backlog of the faults is protected as before. The pause is no interval.
-- **Left:** The lag of a producer that has ended within loaded history is measured only when the cluster becomes current, so it looks delayed. Within 10 minutes of such a load, real nodes still reached 101 and 153 s. `TestProducerThatSignedOffInHistoryAndReturnsInAFaultHoldsTheWatermark` is the expected failure.
-- **Failed attempt:** Taking only the age of the write fixed that too. But a model's independent test then lost the oldest scrapes of a producer that was 8.5 minutes behind, and whose current scrape came first.
-- **Wrong guess:** The first simulation had one outage, and passed without the fix. A producer that has ended gets no backlog from the fault in which it returns, only from the next, and a real restart reports several.
-- **Result:** Without a load of history, both cases had reached about 105 s. With the lag alone, and with the age alone, they stayed under 14 s on a real node, in one run each. The 40,000 simulated histories of 1,000 seeds refuse 139 before and after; they have no stale markers.
-- **Tests:** `TestProducerThatSignedOffAndReturnsInAFaultHoldsNothingFromBeforeIt`, `TestAbsenceAfterStaleMarkersIsNoPeriod`; `TestProducerThatSignedOffKeepsItsBacklogOfALongOutage` and `TestDelayedProducerThatSignedOffKeepsItsBacklogIfItsCurrentScrapeComesFirst` guard the samples.
+- **State:** Open. Three versions of a fix were undone.
+- **Shows as:** With `--partition-label pod` and ordinary pod churn, an outage of 40 s leaves the watermark 105 s old, and up to 182 s within 15 minutes of a load of history, when instant queries are refused. With the default label, targets that ended 5 to 10 minutes before give 104 s, and a rolling restart 95 s. Nothing is queued.
+- **Cause:** Outside a fault, the time between a producer's last stale markers and its return is no gap. Within one, all of it is, so the next fault protects samples from minutes before the first. Such pauses are also learned as the producer's period, which is the timeout of its gaps.
+- **Wrong guess:** The first simulation had one outage, and showed nothing. A producer that has ended gets no backlog from the fault in which it returns, only from the next.
+
+Each attempt learned no period from the pause, and started the gap with the faults, less an estimate of the producer's delay. The results are from real nodes, one run of each case.
+
+| Estimate | Watermark | Backlog of a producer that is 8.5 minutes behind, and whose current scrape comes first |
+|---|---|---|
+| Its measured lag | Under 13 s for live producers. After a load of history still 101 and 153 s, since their lag is measured only when the cluster becomes current | Not run |
+| The age of the write that returns (commit 24b4b94) | Under 14 s in all four cases | A model's independent test lost its oldest scrapes in 4 of 4 runs. Release 60c1749 accepts them |
+| The larger of both (commit 9de9854) | Under 11 s for live producers | The simulation kept it, but real nodes still refused one scrape, in 2 of 2 runs. The cause was not traced |
+
+A lost sample is worse than an old watermark, so all was undone. The next attempt should first trace that refusal, and could try the period alone.
+
+- **Tests:** `TestProducerThatSignedOffAndReturnsInAFaultHoldsTheWatermark` is the expected failure. `TestProducerThatSignedOffKeepsItsBacklogOfALongOutage` and `TestDelayedProducerThatSignedOffKeepsItsBacklogIfItsCurrentScrapeComesFirst` guard the samples; the latter did not catch the third attempt.
