@@ -40,7 +40,14 @@ No fix was built for: a slow majority that delays other tenants, the churn of se
 - Rules that were loaded 40 s after a restore left a gap of two points, once.
 - An export of 3,000 series with 300,000 label names took 120 s. With 450,000 ownerships in one series, another tenant's writes took 2.7 s.
 - `sum` over native histograms with bucket offsets near 2^31 gets 422.
+- Two seconds after a replaced node was ready behind a link of 200 kB/s, the status still had two copies of some partitions: in 1 of 13 runs, on release 60c1749 and now. The node was ready at its usual time, so the status may only lag. Nothing was lost.
 - The leads of version 8 about `vmctl` and a rolling restart beside late producers.
+
+## Checks of records
+
+A model's independent checker recorded 16 runs of release 60c1749, with over 120 faults, and seven of the final code. They combine tenants, their tokens and limits, readers of `ALERTS`, deletions, imports, retention, backups, restores and a rolling upgrade from bbeab1f. Some have S3, wrong clocks, full disks and forced recoveries. No acknowledged sample was lost, and no answer was wrong.
+
+On the final code it checks 101 of 331 listed promises, and 20 of those fail: the watermark becomes old under recurring faults, which refuses instant queries; `unless` pages for a lagging host, and a [slow series](bugs/slow-series-starts-and-ends-alerts.md) starts and ends alerts falsely; and the scripts of two known issues, the backlog over a series limit and the slow majority, still fail. In one run, the wipe of one node was followed by 80 s of refused instant queries, which was not traced beyond the old watermark.
 
 ## Changed tests
 
@@ -57,3 +64,11 @@ Models that had not written them read the changes of existing tests.
 | `TestHistoryOfAPair` | Its cases run in turn. On two cores they had waited until their samples were too late | As strict |
 | The run of the backups' tests for a named tenant | A new pattern also skipped an older test | Weaker, and repaired |
 | `TestChurnThroughSeveralSendersLeavesMemoryForWrites` | New, and then changed with the repair of its fix | Weaker than its first version: up to 2.6 shares instead of 2.0, which [lets heavy churn cause 503](bugs/churn-through-replicas-stops-all-writes.md) |
+
+## Cost
+
+[At full size](../docs/performance.md#against-release-bbeab1f), the fixes since release bbeab1f cost 8% of the cores at the median, 5.86 against 5.42, and the ranges overlap. Memory is equal. Commit 9de9854 differs from the final code only by the undone hold of a returning producer. No profile was taken.
+
+## Two cores
+
+The README's test command took 69 minutes on two cores of a busy machine, at release 60c1749. Only `TestHistoryOfAPair` failed, and its package passes there since.
