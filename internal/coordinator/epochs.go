@@ -137,7 +137,7 @@ func (s *Service) GuessEpoch() Published {
 }
 
 // WaitEpoch returns an epoch that was opened after the call and has at least minWatermark. So it
-// holds every sample that was acknowledged before the call.
+// holds every sample that was acknowledged before the call. GuessEpoch and WaitPublished then return no older one.
 func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published Published, err error) {
 	if err := s.CheckMember(); err != nil {
 		return Published{}, err
@@ -153,7 +153,12 @@ func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published 
 			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
 		}
 	}
-	if err == nil && !s.isFollowingCoordinator(published) {
+	if err != nil {
+		return published, err
+	}
+	// The reply can arrive before the directive or the log entry that publishes the epoch on this node.
+	s.installPublished(published)
+	if !s.isFollowingCoordinator(published) {
 		err = s.waitDocuments(ctx, published.Number)
 	}
 	return published, err

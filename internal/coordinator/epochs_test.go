@@ -61,6 +61,23 @@ func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
 	require.Equal(t, node.address, node.Status(c.ctx).Nodes[0].PeerAddress)
 }
 
+// Callers read the node's newest known epoch after a wait, as ListLaggingProducers does.
+func TestNodeKnowsTheEpochThatItHasWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	var waiters sync.WaitGroup
+	for _, node := range c.nodes {
+		waiters.Go(func() {
+			for range 20 {
+				published, err := node.WaitEpoch(c.ctx, 0)
+				assert.NoError(t, err)
+				assert.GreaterOrEqual(t, node.published.Get().Number, published.Number, "node %d", node.LocalNode())
+			}
+		})
+	}
+	waiters.Wait()
+}
+
 func TestEpochReadsAreLinearizableThroughCoordinatorChanges(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
