@@ -30,11 +30,17 @@ func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 		}
 		input := CounterInput{Matchers: selector.LabelMatchers, Lookback: selector.OriginalOffset.Milliseconds(), FixedTime: selector.Timestamp}
 		input.Offset = input.Lookback
+		if selector.Smoothed {
+			input.Offset -= topology.LookbackDelta // It interpolates with the next sample.
+		}
 		hasWindow := false
 		for _, parent := range slices.Backward(path) {
 			switch parent := parent.(type) {
 			case *parser.MatrixSelector:
 				hasWindow, input.Lookback = true, input.Lookback+parent.Range.Milliseconds()
+				if selector.Anchored || selector.Smoothed {
+					input.Lookback += topology.LookbackDelta
+				}
 			case *parser.SubqueryExpr:
 				if !hasWindow {
 					input.Lookback += topology.LookbackDelta

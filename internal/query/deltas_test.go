@@ -64,6 +64,8 @@ func TestRateIsRefusedExactlyIfItReadsADelta(t *testing.T) {
 		`rate(orders{instance="a"}[5m])`: false, `rate(orders{otel_temporality=""}[5m])`: false, `sum_over_time(orders[5m])`: false,
 		`increase({job="shop"}[5m])`: true, `irate({__name__=~"a|orders"}[5m])`: true, `resets({__name__=~"ord.+"}[5m])`: true,
 		`rate({__name__=~"(?i)ORDERS"}[5m])`: true, `rate(sum(orders)[5m:])`: true, `rate(orders[1m:15s])`: true,
+		`rate(orders[1m] anchored)`: true, `rate(orders[1m] smoothed)`: true, `rate(orders[1m] anchored offset 3m)`: false,
+		`rate(orders[1m] smoothed offset 3m)`: true, `rate(orders[1m] smoothed offset 8m)`: false, `rate((orders smoothed)[1m:15s] offset 3m)`: true,
 	} {
 		if _, err := engine.Instant(t.Context(), query.Request{Query: text}); isRefused {
 			require.ErrorIs(t, err, query.ErrDeltaCounter, text)
