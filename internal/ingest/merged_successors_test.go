@@ -300,3 +300,16 @@ func TestGatewaysOfOneReplicaThatForwardInTurnsCollide(t *testing.T) {
 	}
 	require.Equal(t, []float64{0, 2, 4}, cluster.listValues("orders"))
 }
+
+// This is an expected failure: the correct result refuses the points of the second process.
+func TestProcessesWithEqualResourcesShareASeries(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	stream := otlptest.Stream{Name: "orders", Kind: otlptest.CumulativeSum, Resource: otlptest.Attributes{"service.name": "shop"}}
+	for round := range int64(3) {
+		first, second := stream.NewPoint(testNow+round*10_000, float64(100+round)), stream.NewPoint(testNow+round*10_000+4000, float64(round))
+		first.Start, second.Start = (testNow-600_000)*1e6, (testNow-1000)*1e6
+		cluster.nodes[0].savePoints(first)
+		cluster.nodes[0].savePoints(second)
+	}
+	require.Equal(t, []float64{100, 0, 101, 1, 102, 2}, cluster.listValues("orders"))
+}
