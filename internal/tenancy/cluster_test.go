@@ -2,7 +2,6 @@ package tenancy
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +25,7 @@ import (
 type fakeCoordinator struct {
 	t       *testing.T
 	routing topology.Map
-	// lastNode alternates, so a third node replaces the first.
+	// lastNode cycles through the members, so a further node replaces the first.
 	lastNode topology.NodeID
 	// isFounding gives the nodes that start Config.IsFirstStart.
 	isFounding bool
@@ -61,7 +60,7 @@ func newFakeCoordinator(t *testing.T, version topology.ClusterVersion) *fakeCoor
 
 // addNode starts a node whose file gives limitedTenant the write token. Without one, it has no file.
 func (c *fakeCoordinator) addNode(token string) *fakeNode {
-	c.lastNode = c.lastNode%2 + 1
+	c.lastNode = c.lastNode%topology.NodeID(len(c.routing.Nodes)) + 1
 	n := &fakeNode{coordinator: c, id: c.lastNode, directory: c.t.TempDir(), stop: func() {}}
 	c.t.Cleanup(func() { n.stop() })
 	if token != "" {
@@ -141,7 +140,20 @@ func (n *fakeNode) call(ctx context.Context, change func(documents map[string][]
 	return nil
 }
 
-func (n *fakeNode) Map() *topology.Map         { return cmp.Or(n.routing.Load(), &n.coordinator.routing) }
+// Map shows the running nodes as alive, unless n.routing is set.
+func (n *fakeNode) Map() *topology.Map {
+	if routing := n.routing.Load(); routing != nil {
+		return routing
+	}
+	routing := n.coordinator.routing
+	routing.Nodes = maps.Clone(routing.Nodes)
+	for id, node := range routing.Nodes {
+		_, node.Alive = n.coordinator.services.Load(node.PeerAddress)
+		routing.Nodes[id] = node
+	}
+	return &routing
+}
+
 func (n *fakeNode) LocalNode() topology.NodeID { return n.id }
 func (n *fakeNode) GetClusterTime() time.Time  { return time.Now() }
 

@@ -1,11 +1,8 @@
 package tenancy
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,21 +22,15 @@ func TestNodeThatIsCutOffMissesTheFirstConfiguration(t *testing.T) {
 	})
 }
 
-func TestTokenOfADeletedFileStaysValidWhileAMemberIsDown(t *testing.T) {
+func TestTokenOfARemovedFlagStaysValidWhileAMemberIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newFakeCoordinator(t, topology.ClusterVersion8)
-		nodes := []*fakeNode{cluster.addNode("token"), cluster.addNode("token")}
-		for _, node := range nodes {
-			node.writeFiles(map[string]string{"token": "token", "runtime.yaml": "overrides: {a: {write_token_file: token}}"})
-		}
-		time.Sleep(3 * pollInterval)
-		nodes[1].stop()
-		for _, node := range nodes {
-			require.NoError(t, os.Remove(filepath.Join(node.directory, "token")))
-		}
-		require.Equal(t, []string{"token"}, nodes[0].listWorkingTokens("token"), "unexpected pass")
-		nodes[1].restart(true, false)
-		require.Empty(t, nodes[0].listWorkingTokens("token"))
+		nodes := startThreeNodesWithTokenFiles(t)
+		nodes[2].stop()
+		nodes[0].restart(false, false)
+		nodes[1].restart(false, false)
+		require.Equal(t, []string{"a1"}, nodes[0].listWorkingTokens("a1"), "unexpected pass")
+		nodes[2].restart(false, false)
+		require.Empty(t, nodes[0].listWorkingTokens("a1"))
 	})
 }
 

@@ -133,8 +133,10 @@ func (s *Service) pollFile(ctx context.Context) error {
 	if errors.Is(err, errUnavailable) {
 		return err
 	}
+	// After an error, the next poll tries again.
+	_ = s.markDeleted(ctx)
 	if s.isCheckingListings() {
-		_ = s.markUnlisted(ctx) // The next poll tries again.
+		_ = s.markUnlisted(ctx, s.GetConfig().ListTokens(), s.config.Cluster.Map().Nodes)
 	}
 	l.polledAt = time.Now()
 	return err

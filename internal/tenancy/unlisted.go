@@ -18,6 +18,9 @@ import (
 // A token can leave all files without a change to publish: its token file is deleted, --runtime-config is removed, or the
 // nodes that list it are removed or replaced. One node cannot tell that from a lost mount. So one member keeps asking all
 // others, and marks the tokens that none lists as unlisted. They give no access until a node's file lists them again. The limits stay.
+//
+// A member that is down may list any token, so that check waits for it. Only a deleted token file does not wait: its node
+// knows which tokens it had, and marks those that no live member lists.
 
 // The messages of unlistedMethod, from topology.ClusterVersion6 on:
 //
@@ -76,33 +79,49 @@ func (s *Service) serveUnlisted(_ context.Context, request []byte) ([]byte, erro
 	return json.Marshal(s.removeListed(hashes))
 }
 
-// isCheckingListings holds for the member with the least ID. No token is marked while any member is down, so it needs no substitute.
+// isCheckingListings holds for the member with the least ID. Its check needs all members, so it needs no substitute.
 func (s *Service) isCheckingListings() bool {
 	members := slices.Sorted(maps.Keys(s.config.Cluster.Map().Nodes))
 	return s.hasVersion6() && len(members) > 0 && members[0] == s.config.Cluster.LocalNode()
 }
 
-// markUnlisted fails while a peer that could list a token does not answer.
-func (s *Service) markUnlisted(ctx context.Context) error {
+// markDeleted marks the tokens of this node's deleted token files while a minority of the members is down. It requires the loader's semaphore.
+func (s *Service) markDeleted(ctx context.Context) error {
+	content, members := s.loader.content, s.config.Cluster.Map().Nodes
+	if !s.hasVersion6() || content == nil || content.DeletionError == nil {
+		return nil
+	}
+	liveMembers := maps.Clone(members)
+	maps.DeleteFunc(liveMembers, func(_ topology.NodeID, node topology.Node) bool { return !node.Alive })
+	if len(liveMembers) == len(members) || 2*len(liveMembers) <= len(members) {
+		return nil
+	}
+	deleted := subtractTokens(content.Config.ListTokens(), content.ListedTokens)
+	obsolete := subtractTokens(deleted, s.GetConfig().ListTokens())
+	return s.markUnlisted(ctx, subtractTokens(deleted, obsolete), liveMembers)
+}
+
+// markUnlisted marks those of hashes that neither this node nor any of members lists. It fails while one that could list a token does not answer.
+func (s *Service) markUnlisted(ctx context.Context, hashes []string, members map[topology.NodeID]topology.Node) error {
 	current := s.getState()
-	hashes, err := s.findUnlisted(ctx, subtractTokens(current.config.ListTokens(), current.unlisted))
+	hashes, err := s.findUnlisted(ctx, subtractTokens(hashes, current.unlisted), members)
 	if len(hashes) == 0 || !syncutil.Sleep(ctx, settleDelay) { // A file can lack tokens while it is rewritten.
 		return err
 	} else if err := s.renewLease(ctx); err != nil {
 		return err
-	} else if hashes, err = s.findUnlisted(ctx, hashes); len(hashes) == 0 {
+	} else if hashes, err = s.findUnlisted(ctx, hashes, members); len(hashes) == 0 {
 		return err
 	}
 	s.config.Logger.Warn("Refusing the tenants' tokens that no node's files list any more", "tokens", len(hashes))
 	return s.replaceUnlisted(ctx, current, slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.unlisted, hashes)))))
 }
 
-// findUnlisted returns those of hashes that no member's files list.
-func (s *Service) findUnlisted(ctx context.Context, hashes []string) ([]string, error) {
+// findUnlisted returns those of hashes that the files of neither this node nor any of members list.
+func (s *Service) findUnlisted(ctx context.Context, hashes []string, members map[topology.NodeID]topology.Node) ([]string, error) {
 	if len(hashes) > 0 {
 		hashes = s.removeListed(hashes)
 	}
-	for id, node := range s.config.Cluster.Map().Nodes {
+	for id, node := range members {
 		if id == s.config.Cluster.LocalNode() || len(hashes) == 0 {
 			continue
 		}

@@ -142,6 +142,100 @@ func TestDeletedTokenFileAffectsOnlyItsOwnTokens(t *testing.T) {
 	}
 }
 
+// startThreeNodesWithTokenFiles gives each node the token a1 in the file a, and b1 in b.
+func startThreeNodesWithTokenFiles(t *testing.T) []*fakeNode {
+	cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+	cluster.routing.Nodes[3] = topology.Node{ID: 3, PeerAddress: "3"}
+	nodes := []*fakeNode{cluster.addNode("a1"), cluster.addNode("a1"), cluster.addNode("a1")}
+	for _, node := range nodes {
+		node.writeFiles(map[string]string{"runtime.yaml": "overrides: {a: {write_token_file: a}, b: {write_token_file: b}}", "a": "a1", "b": "b1"})
+	}
+	time.Sleep(2 * pollInterval)
+	return nodes
+}
+
+func TestDeletedTokenFileWhileAMemberIsDown(t *testing.T) {
+	deleteFile := func(nodes ...*fakeNode) {
+		for _, node := range nodes {
+			require.NoError(node.coordinator.t, os.Remove(filepath.Join(node.directory, "a")))
+		}
+	}
+	// Each scenario leaves nodes[1] running, and returns the tokens that must work.
+	for name, scenario := range map[string]func(t *testing.T, nodes []*fakeNode) []string{
+		"on all nodes": func(t *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			deleteFile(nodes...)
+			require.Equal(t, []string{"b1"}, nodes[1].listWorkingTokens("a1", "b1"))
+			nodes[2].restart(true, false)
+			return []string{"b1"}
+		},
+		"without the member with the least ID": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[0].stop()
+			deleteFile(nodes...)
+			return []string{"b1"}
+		},
+		"on the only node with the flag": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[0].restart(false, false)
+			nodes[2].stop()
+			deleteFile(nodes[1])
+			return []string{"b1"}
+		},
+		"on one of two live nodes": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			deleteFile(nodes[1])
+			return []string{"a1", "b1"}
+		},
+		"beside an invalid file": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			nodes[0].writeFiles(map[string]string{"runtime.yaml": "typo"})
+			deleteFile(nodes...)
+			return []string{"a1", "b1"}
+		},
+		"beside a live member that does not answer": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			nodes[1].routing.Store(nodes[1].Map())
+			nodes[0].stop()
+			deleteFile(nodes[1])
+			return []string{"a1", "b1"}
+		},
+		"on a minority": func(_ *testing.T, nodes []*fakeNode) []string {
+			nodes[0].stop()
+			nodes[2].stop()
+			deleteFile(nodes[1])
+			return []string{"a1", "b1"}
+		},
+		"after a rotation through the member that is down": func(t *testing.T, nodes []*fakeNode) []string {
+			nodes[2].writeFiles(map[string]string{"a": "a2", "b": "b2"})
+			require.Equal(t, []string{"a2"}, nodes[1].listWorkingTokens("a1", "a2"))
+			nodes[2].stop()
+			deleteFile(nodes[:2]...)
+			return []string{"a2", "b2"}
+		},
+		"that returns with the file": func(t *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			deleteFile(nodes[:2]...)
+			require.Empty(t, nodes[1].listWorkingTokens("a1"))
+			nodes[2].restart(true, false)
+			return []string{"a1", "b1"}
+		},
+		"and restored": func(t *testing.T, nodes []*fakeNode) []string {
+			nodes[2].stop()
+			deleteFile(nodes...)
+			require.Empty(t, nodes[1].listWorkingTokens("a1"))
+			nodes[1].writeFiles(map[string]string{"a": "a1"})
+			return []string{"a1", "b1"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := startThreeNodesWithTokenFiles(t)
+				expected := scenario(t, nodes)
+				require.Equal(t, expected, nodes[1].listWorkingTokens("a1", "a2", "b1", "b2"))
+			})
+		})
+	}
+}
+
 func TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
