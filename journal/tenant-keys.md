@@ -37,4 +37,10 @@ One evaluation may carry summaries of several tenants, as an advance does. The n
 
 ## Shared bounds
 
-An import or a deletion invalidates results by partition, and `GetOldestTime` covers all tenants. Both cost only time, but `explain` shows prices that depend on them.
+An import or a deletion invalidates results by partition, and `GetOldestTime` covers all tenants. Both cost only time, and `explain` was thought to show prices that depend on them.
+
+A later test on a real node did not confirm that. Six queries had exactly the same `rebuildCpu` and `countedCpu` with and without another tenant's older sample, import or deletion under the same metric name.
+The estimate of a rebuild ignores the oldest time, and rewrites are now listed by tenant and metric. The test had 50 series in the head, and no sealed block.
+
+What `explain` does show is the shared `--summary-memory`: a panel that a private cluster maintains gets the reason that its bytes "save more elsewhere" when another tenant's summary takes them.
+`TestExplanationShowsThatAnotherTenantUsesTheSummaryMemory` in `internal/placement` is its expected failure. No fix was tried.

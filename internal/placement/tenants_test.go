@@ -41,3 +41,30 @@ func TestPlanKeepsATenantWithinItsShareAndShowsOnlyItsOwn(t *testing.T) {
 		require.Zero(t, len(other.Summaries)+len(other.Rebuilt)+other.DemandCount+other.CandidateCount+other.MaintainAll.SummaryCount)
 	}
 }
+
+// This is an expected failure: the correct explanation is that of a private cluster.
+func TestExplanationShowsThatAnotherTenantUsesTheSummaryMemory(t *testing.T) {
+	explainPanel := func(budget int64, hasOtherTenant bool) (_ Decision, plannedBytes int64) {
+		p := newTestPlanner(t)
+		own := p.describePanel(`sum by (instance) (rate(requests[5m]))`, topology.PaneWidth)
+		other := own
+		other.Summary.Tenant = tenant.MustParse("other")
+		p.loadStatistics(p.Context(), topology.Epoch{}, other, (*statistics).canPriceScan)
+		panels := []summary.Usage{own}
+		if hasOtherTenant {
+			panels = append(panels, other, other, other)
+		}
+		var plan *round
+		for range 5 {
+			plan, _ = p.refreshPanels(ModeAuto, budget, panels...)
+		}
+		decisions := plan.explainSummary(1, own.Summary)
+		require.Len(t, decisions, 1)
+		return decisions[0], plan.solution.Bytes
+	}
+	_, panelBytes := explainPanel(1<<30, false)
+	private, _ := explainPanel(panelBytes*3/2, false)
+	require.True(t, private.IsMaintained)
+	shared, _ := explainPanel(panelBytes*3/2, true)
+	require.Contains(t, shared.Reason, "save more elsewhere", "unexpected pass")
+}

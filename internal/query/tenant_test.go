@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
+	"panedb/internal/work"
 )
 
 // testTenant has the same samples in a shared cluster and in a private one.
@@ -105,4 +107,17 @@ func readAllMetadata(t *testing.T, engine *query.Engine) []any {
 	require.NoError(t, err)
 	require.NotEmpty(t, values.Values)
 	return []any{series.Series, names.Values, values.Values}
+}
+
+// This is an expected failure: a tenant's parses should wait, or be refused, while the fair queue gives the only core to another.
+func TestQueriesOfAFloodAreParsedOutsideTheFairQueue(t *testing.T) {
+	queue := work.NewQueue(1)
+	flooding := newEngine(newSmallCluster(t), func(config *query.Config) { config.Queue = queue }).ForTenant(tenant.MustParse("flooding"))
+	ticket, err := queue.Admit(work.WithOrigin(t.Context(), work.Origin{Tenant: tenant.MustParse("other")}), time.Microsecond)
+	require.NoError(t, err)
+	defer ticket.Release()
+	for count := range 150 {
+		_, err := flooding.Instant(t.Context(), query.Request{Query: nestCalls(count, "abs(", "unknown_function(clock)", ")")})
+		require.ErrorContains(t, err, `unknown function with name "unknown_function"`, "unexpected pass")
+	}
 }
