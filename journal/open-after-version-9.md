@@ -18,9 +18,10 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | Restored OTLP streams beyond 65,536 shapes merge | Without the bound, a million shapes take 107 MB in each replica. It can be fixed at that cost. The proof for streams from before cluster version 5 was checked |
 | A disproved low total does not end | Ending it resolved the true alert of a dead host for 90 s |
 | A failing Alertmanager misses firings | Keeping them left the working one with 26 of 82 changes. A replay from `ALERTS` was not tried |
+| The runtime configuration is old, or returns, where a node was absent | [Four attempts](bugs/runtime-config-depends-on-absent-nodes.md) each dropped a valid change or refused a valid token |
 | An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
 
-No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, the four cases of the runtime configuration, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders were found last, and have had no attempt of their own.
+No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders were found last, and have had no attempt of their own.
 
 ## Open, from reading the code
 

@@ -26,6 +26,13 @@ func TestOnlyAChangeReplacesTheConfiguration(t *testing.T) {
 			b.restart(true, false)
 			return "second"
 		},
+		"change during a stop, after one on another node": func(_ *testing.T, a, b *fakeNode) string {
+			b.stop()
+			a.editFile("second")
+			b.writeFile("third")
+			b.restart(true, false)
+			return "third"
+		},
 		"new node": func(_ *testing.T, a, _ *fakeNode) string {
 			a.editFile("second")
 			a.coordinator.addNode("first").restart(true, false)
