@@ -1,8 +1,11 @@
 package tenancy
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +22,25 @@ func TestNodeThatIsCutOffMissesTheFirstConfiguration(t *testing.T) {
 		require.NoError(t, cluster.addNode("token").Reload(t.Context()))
 		require.NoError(t, node.ConfirmConfig(t.Context()), "unexpected pass")
 		require.Empty(t, node.GetConfig().Overrides, "unexpected pass")
+	})
+}
+
+// One of two members is no minority; see markDeleted.
+func TestTokenOfADeletedFileStaysValidWhileAMemberIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion8)
+		nodes := []*fakeNode{cluster.addNode("token"), cluster.addNode("token")}
+		for _, node := range nodes {
+			node.writeFiles(map[string]string{"token": "token", "runtime.yaml": "overrides: {a: {write_token_file: token}}"})
+		}
+		time.Sleep(3 * pollInterval)
+		nodes[1].stop()
+		for _, node := range nodes {
+			require.NoError(t, os.Remove(filepath.Join(node.directory, "token")))
+		}
+		require.Equal(t, []string{"token"}, nodes[0].listWorkingTokens("token"), "unexpected pass")
+		nodes[1].restart(true, false)
+		require.Empty(t, nodes[0].listWorkingTokens("token"))
 	})
 }
 

@@ -1,7 +1,7 @@
 # The runtime configuration can be old, or return, where a node was absent
 
 - **Found by:** models that read the fixes of the runtime configuration.
-- **State:** Open. The tests in `internal/tenancy/known_test.go` show the cases below. That of a [deleted token file](deleted-token-file-waits-for-a-dead-member.md) is fixed.
+- **State:** Open. The tests in `internal/tenancy/known_test.go` show the cases below. That of a [deleted token file](deleted-token-file-waits-for-a-dead-member.md) is fixed while most members are alive.
 
 ## A removed flag
 
