@@ -190,6 +190,7 @@ func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
 
 // recomputeSteps replaces the phases of the changed steps. It leaves that to a later call while a step whose status would
 // change is held, unless the first such step is about to be dropped. It omits an uncertain start until a later call.
+// If a revealed firing reaches a held step, it moves ConfirmedThrough before that step instead.
 func (c *confirmation[L]) recomputeSteps() {
 	alert := c.alert
 	if alert.changedAfter == unchanged {
@@ -209,6 +210,10 @@ func (c *confirmation[L]) recomputeSteps() {
 			}
 			next, omittedAfter = previous, min(omittedAfter, steps[i].after)
 		}
+		if c.isRevealedFiring(previous) && c.isHeld(previous, time) {
+			alert.ConfirmedThrough, steps = steps[i].after, steps[:i]
+			break
+		}
 		if next != written {
 			if firstChange = cmp.Or(firstChange, &steps[i]); firstChange.Time > c.settledTime && c.isHeld(previous, time) {
 				c.countHold(firstChange.Time)
@@ -224,6 +229,13 @@ func (c *confirmation[L]) recomputeSteps() {
 		c.correctPoints(steps, phases)
 	}
 	alert.Observation, alert.Phases, alert.changedAfter = alert.findObservation(alert.ConfirmedThrough), phases, omittedAfter
+}
+
+// isRevealedFiring reports that recomputed is a firing from whose start on the alert was confirmed as inactive.
+// No point or notification then depends on the confirmation of its later steps.
+func (c *confirmation[L]) isRevealedFiring(recomputed Status) bool {
+	last := c.alert.Phases[len(c.alert.Phases)-1]
+	return recomputed.State == Firing && last.State == Inactive && last.Since <= recomputed.FiredAt
 }
 
 // correctPoints adds the points at which phases differs from the alert's.

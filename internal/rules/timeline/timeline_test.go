@@ -37,6 +37,8 @@ type history struct {
 	// Before the step with the index knownAt, a row has the opposite of hasRow.
 	hasRow  [stepCount][alertCount * sourcesPerAlert]bool
 	knownAt [stepCount][alertCount * sourcesPerAlert]int
+	// isAwaited reports that the unknown rows of an alert hold it at a step, in a run without hasWaits.
+	isAwaited [stepCount][alertCount]bool
 }
 
 func drawHistory(random *rand.Rand) *history {
@@ -161,7 +163,7 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 			return slices.ContainsFunc(h.knownAt[first:now], func(times [alertCount * sourcesPerAlert]int) bool { return times[source] == now })
 		})
 		effects := timeline.Confirm(getStepTime(first-1), func(source int) (waits []Wait) {
-			for index := first; hasWaits && index <= now; index++ {
+			for index := first; (hasWaits || h.isAwaited[now][source/sourcesPerAlert]) && index <= now; index++ {
 				if max(h.knownAt[index][source], h.knownAt[index][source^1]) > now {
 					waits = append(waits, Wait{From: getStepTime(index), Through: getStepTime(index), Kind: WaitAlways})
 				}
@@ -230,6 +232,26 @@ func TestUnexpectedRowsGiveTheStateOfPrometheusAndNotifyEveryFiring(t *testing.T
 		require.Equal(t, expected.states, actual.states, "seed %d", seed)
 		for alert, sent := range actual.notifications {
 			require.GreaterOrEqual(t, len(sent), len(expected.notifications[alert]), "seed %d", seed)
+			isFiring := len(sent) > 0 && sent[len(sent)-1].End == NotEnded
+			require.Equal(t, expected.final[alert].State == Firing, isFiring, "seed %d: the last of %v", seed, sent)
+		}
+	}
+}
+
+// A wait that has timed out begins again when one of its rows arrives, so it can cover confirmed steps.
+func TestResumedWaitsGiveTheStateOfPrometheusAndNotifyEveryFiring(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		h := drawHistory(random)
+		for index := range stepCount {
+			for alert := range alertCount {
+				h.isAwaited[index][alert] = random.IntN(4) == 0
+			}
+		}
+		expected, actual := h.runPrometheus(t), h.runTimeline(t, random, false)
+		require.Equal(t, expected.final, actual.final, "seed %d", seed)
+		require.Equal(t, expected.states, actual.states, "seed %d", seed)
+		for alert, sent := range actual.notifications {
 			isFiring := len(sent) > 0 && sent[len(sent)-1].End == NotEnded
 			require.Equal(t, expected.final[alert].State == Firing, isFiring, "seed %d: the last of %v", seed, sent)
 		}
