@@ -19,6 +19,8 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | A disproved low total does not end | Ending it resolved the true alert of a dead host for 90 s |
 | A failing Alertmanager misses firings | Keeping them left the working one with 26 of 82 changes. A replay from `ALERTS` was not tried |
 | The runtime configuration is old, or returns, where a node was absent | [Four attempts](bugs/runtime-config-depends-on-absent-nodes.md) each dropped a valid change or refused a valid token |
+| A slow series starts an alert falsely | [A later timeout](bugs/slow-series-starts-and-ends-alerts.md#the-false-start) delayed the page for a host that lags and then dies by one interval |
+| A restored cluster shows a waiting alert as firing | [Starting its rules at the first missing step](bugs/restore-lacks-the-steps-of-waiting-alerts.md) notified past firings again, and restarted each `for` |
 | An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
 
 No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders were found last, and have had no attempt of their own.
@@ -36,7 +38,6 @@ No fix was built for: a slow majority that delays other tenants, the churn of se
 
 ## Seen, and not traced
 
-- A backup from the 100 s after an outage lacks the `ALERTS` steps of readers that still wait. The restored cluster never writes them, and shows 5 minutes of false firing. Both such backups of one record did that.
 - A reader of `ALERTS` ended during a true firing, once. Another paged 52 s late during an upgrade, once.
 - Rules that were loaded 40 s after a restore left a gap of two points, once.
 - An export of 3,000 series with 300,000 label names took 120 s. With 450,000 ownerships in one series, another tenant's writes took 2.7 s.
