@@ -27,9 +27,9 @@ func newHTTPClient(pingTimeout time.Duration) *http.Client {
 	return &http.Client{Transport: transport, CheckRedirect: checkRedirect}
 }
 
-// checkRedirect refuses a redirect that drops the alerts: Alertmanager answers its GET with status 200.
+// checkRedirect refuses a redirect that changes the method, and so drops the alerts: Alertmanager answers its GET with status 200.
 func checkRedirect(next *http.Request, previous []*http.Request) error {
-	if next.Method != http.MethodPost {
+	if next.Method != previous[0].Method {
 		return fmt.Errorf("status %d redirects without the alerts; set --alertmanager-url to %s", next.Response.StatusCode, next.URL.Redacted())
 	} else if len(previous) >= maxRedirects {
 		return fmt.Errorf("over %d redirects", maxRedirects)

@@ -54,3 +54,24 @@ func TestStalledHTTP2ConnectionIsReplaced(t *testing.T) {
 	newest.Load().isStalled.Store(true)
 	require.Eventually(t, isAnswered, 30*time.Second, time.Millisecond)
 }
+
+// An ingress that redirects to HTTPS answers a POST with status 308, and a GET with 308 or 301.
+func TestAlertsAndStatusAreReadThroughARedirect(t *testing.T) {
+	for _, statusForGet := range []int{http.StatusPermanentRedirect, http.StatusMovedPermanently} {
+		f := newFixture(t, 1, "Critical", "Warning")
+		target := f.alertmanagers[0].URL
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			http.Redirect(w, r, target+r.URL.RequestURI(), map[string]int{http.MethodGet: statusForGet, http.MethodPost: http.StatusPermanentRedirect}[r.Method])
+		}))
+		t.Cleanup(proxy.Close)
+		f.alertmanagers[0].URL, f.config.AlertmanagerURLs = proxy.URL, []string{proxy.URL}
+		f.rules[0].toggleAlert("critical", 0, 45)
+		f.rules[1].toggleAlert("warning", 60, 80)
+		f.seconds.Store(500)
+		f.Dispatch()
+		f.waitForDelivery(0)
+		f.alertmanagers[0].listWarningAsInhibited("route: {group_wait: 20s, group_interval: 6m}")
+		require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()), "status %d", statusForGet)
+		require.Equal(t, []string{"warning 500(60)..910(80)"}, f.takeDelivered(0), "status %d", statusForGet)
+	}
+}
