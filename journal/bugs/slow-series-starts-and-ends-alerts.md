@@ -12,6 +12,7 @@
 - **Fix:** If a revealed firing reaches a held step, and the alert was confirmed as inactive from its start on, the confirmation goes back to the previous step. That is the state of an alert without an earlier activity, so no format changes. The start is sent at once.
 - **A first version** went back only at a step that ends the firing. A reader of that `ALERTS` then postponed its own recomputation, and paged 6 minutes later than before.
 - **Comparison:** 48 scenarios combined four expressions, `for`, `keep_firing_for`, a reader, and a sender that stays behind, catches up, stays silent or meets restarts. With the fix, each has exactly the notifications that it has without the earlier firing. No first page is later than before, and the alert's own is earlier in 40. One had sent 18 notifications instead of 4.
+- **Real nodes:** The checker's run of that seed has two false ends and two false starts before the fix, and only the two starts with it, among 621 firings. Its other four tenants have no violation with the fix. A run of 307 random rules with a restart has no violation, before or after.
 - **Limit, from reading:** If the alert was confirmed as active within or after the recomputed firing, the confirmation stays, since points and notifications depend on it. A firing that late samples only lengthen can so still end too early.
 - **Cost:** Such an end waits as any other does: for the rest of the lateness window if the series never returns.
 - **Tests:** The last six scenarios of `corrections.txt`. Five fail without the fix, and the other shows that a notified end is not revoked. `TestResumedWaitsGiveTheStateOfPrometheusAndNotifyEveryFiring` compares 300 random histories with Prometheus.
