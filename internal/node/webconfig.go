@@ -132,9 +132,16 @@ func (c Config) checkCredentials(ctx context.Context, address net.Addr, isTLS bo
 }
 
 // replaceRateLimitStatus makes server answer a write with 503 where rate_limit of --web-config-file
-// gives 429, which Prometheus drops. web.Serve wraps the handler just before it serves, and
-// BaseContext is the only hook between that and the first connection.
+// gives 429, which Prometheus drops, and where an invalid file gives 500, which OTLP senders drop. web.Serve
+// wraps the handler just before it serves, and BaseContext is the only hook between that and the first connection.
 func replaceRateLimitStatus(server *http.Server, reportRefusal, reportUnauthorized func(*http.Request)) {
+	inner := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if retryable, isWrite := w.(retryableWriter); isWrite {
+			w = retryable.ResponseWriter // The node's own replies keep their status.
+		}
+		inner.ServeHTTP(w, r)
+	})
 	server.BaseContext = func(net.Listener) context.Context {
 		limited := server.Handler
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -159,13 +166,10 @@ type retryableWriter struct {
 }
 
 func (w retryableWriter) WriteHeader(status int) {
-	if status == http.StatusTooManyRequests {
+	if status == http.StatusTooManyRequests || status == http.StatusInternalServerError {
 		w.Header().Set("Retry-After", "1")
 		status = http.StatusServiceUnavailable
 		w.reportRefusal()
 	}
 	w.ResponseWriter.WriteHeader(status)
 }
-
-// Unwrap serves http.ResponseController.
-func (w retryableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

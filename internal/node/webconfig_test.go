@@ -46,6 +46,32 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 	require.EqualValues(t, 1, refusalCount.Load())
 }
 
+func TestInvalidWebConfigAnswersWritesWith503(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "web.yaml")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })}
+	var refusalCount atomic.Int32
+	replaceRateLimitStatus(server, func(*http.Request) { refusalCount.Add(1) }, nil)
+	defer server.Close()
+	go func() {
+		_ = web.Serve(listener, server, &web.FlagConfig{WebConfigFile: &path}, slog.New(slog.DiscardHandler))
+	}()
+	sendWrite := func() int {
+		response, err := http.Post("http://"+listener.Addr().String()+ingest.OTLPPath, "", nil)
+		require.NoError(t, err)
+		response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusInternalServerError, sendWrite(), "the status of the node's own handler")
+	require.NoError(t, os.WriteFile(path, []byte("unknown_key: 1\n"), 0o600))
+	require.Equal(t, http.StatusServiceUnavailable, sendWrite())
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, http.StatusServiceUnavailable, sendWrite())
+	require.EqualValues(t, 2, refusalCount.Load())
+}
+
 func TestEmptiedWebConfigClosesAnExposedListener(t *testing.T) {
 	config, exposed := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}, &net.TCPAddr{IP: net.IPv4zero}
 	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("basic_auth_users: {grafana: hash}\n"), 0o600))
