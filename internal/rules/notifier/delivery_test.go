@@ -36,6 +36,28 @@ func TestOnlyTheRefusedAlertOfARequestIsCounted(t *testing.T) {
 	}
 }
 
+// A server with TLS answers every plain request with status 400.
+func TestStatus400ForEveryRequestDropsNoAlert(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	target := f.alertmanagers[0]
+	var refusedGetCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusedGetCount.Load() >= 2 {
+			target.ServeHTTP(w, r)
+			return
+		} else if r.Method == http.MethodGet {
+			refusedGetCount.Add(1)
+		}
+		http.Error(w, "Client sent an HTTP request to an HTTPS server.", http.StatusBadRequest)
+	}))
+	t.Cleanup(proxy.Close)
+	target.URL, f.config.AlertmanagerURLs = proxy.URL, []string{proxy.URL}
+	f.rules[0].toggleAlert("a", 0, 15)
+	f.rules[0].toggleAlert("b", 0)
+	require.Equal(t, []string{"a 0..", "a 0..15", "b 0.."}, f.dispatchAt(15))
+	require.Zero(t, f.countOutcome("refused"))
+}
+
 func TestResendOvertakesNoChange(t *testing.T) {
 	f := newFixture(t, 1, "High")
 	f.rules[0].toggleAlert("a", 0)

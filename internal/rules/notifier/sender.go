@@ -90,10 +90,10 @@ func (s *sender) sendBatch(ctx context.Context, batch []notification) error {
 	if len(posted) == 1 && mayBeTooLarge(status) {
 		posted, status, err = s.postAlerts(ctx, posted, shortAnnotationBytes)
 	}
+	isRefused := status == http.StatusBadRequest && (len(posted) > 1 || s.acceptsOtherRequests(ctx)) || mayBeTooLarge(status)
 	if len(posted) == 0 || ctx.Err() != nil {
 		return nil
 	}
-	isRefused := status == http.StatusBadRequest || mayBeTooLarge(status)
 	s.isFailing.Store(err != nil && !isRefused)
 	switch {
 	case err == nil:
@@ -114,6 +114,20 @@ func (s *sender) sendBatch(ctx context.Context, batch []notification) error {
 		return err
 	}
 	return nil
+}
+
+// acceptsOtherRequests reports that a request without alerts gets another status than 400. A server that
+// expects TLS, or a proxy that rejects a header, answers every request with 400, which says nothing of an alert.
+func (s *sender) acceptsOtherRequests(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := s.sendRequest(ctx, http.MethodGet, s.endpoint.Load().ResolveReference(&url.URL{Path: "status"}), nil)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxStatusBytes)) // This only keeps the connection reusable.
+	return response.StatusCode != http.StatusBadRequest
 }
 
 func (s *sender) logError(message string, attributes ...any) {
