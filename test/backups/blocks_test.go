@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
+	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
@@ -21,12 +22,14 @@ func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) 
 	target, err := bucket.Open(t.Context(), directory)
 	require.NoError(t, err)
 	isUploaded := map[string]bool{}
+	var isWatermarkBehind bool
 	harness.WaitUntil(t, func() error {
 		s.end += 10 * minute
 		s.writeHistory(source, "anonymous", 500, 10)
 		uploadedBytes, ids := s.parseTransferredBytes(s.requireCommand(source, "backup", directory)), s.listBackups(source, directory)
 		manifest, err := (&repository.Repository{Bucket: target}).ReadManifest(t.Context(), ids[len(ids)-1])
 		require.NoError(t, err)
+		isWatermarkBehind = manifest.Watermark != 0 && manifest.Watermark < s.end-topology.MaxLateness/2
 		isBlock := func(isOld bool) func(repository.File) bool {
 			return func(file repository.File) bool {
 				return strings.HasSuffix(file.Name, ".block") && isUploaded[file.ListChunks()[0].GetKey()] == isOld
@@ -51,7 +54,12 @@ func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) 
 	expected := s.readAnswers(source, "anonymous")
 	for _, partitionCount := range []int{2, 3} {
 		restored := s.startCluster(1, map[string]any{"partitions": partitionCount})
-		require.Equal(t, partitionCount == 2, strings.Contains(s.requireCommand(restored, "restore", directory), "Installed"))
+		output := s.requireCommand(restored, "restore", directory)
+		require.Equal(t, partitionCount == 2, strings.Contains(output, "Installed"))
+		// The source gets its first watermark after 5 s. That can be a round of samples behind in the last backup.
+		if isWatermarkBehind && strings.Contains(output, "POST /api/v1/admin/watermark?time=") {
+			harness.AdvanceWatermark(t, restored, s.end)
+		}
 		require.Equal(t, expected, s.readAnswers(restored, "anonymous"))
 	}
 }
