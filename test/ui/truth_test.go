@@ -93,7 +93,16 @@ func TestRefreshBetweenPressAndReleaseKeepsTheClick(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
 	rules := harness.WriteFile(t, "rules.yaml", formatAlertRules(101))
-	page.navigate(harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": rules}).Nodes[0].URL + "/#query")
+	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": rules}).Nodes[0].URL
+	// A node can be ready before it has loaded its rules, and the page reads them only once without its timer.
+	harness.WaitUntil(t, func() error {
+		var data struct{ Groups []any }
+		if harness.GetData(t, nodeURL, "/api/v1/rules", nil, &data); len(data.Groups) != 101 {
+			return fmt.Errorf("the node lists %d rule groups, expected 101", len(data.Groups))
+		}
+		return nil
+	})
+	page.navigate(nodeURL + "/#query")
 	page.waitForText("Run")
 	// The page's timer is replaced, so each call of runRefresh is one refresh, which sets it again at its end.
 	page.evaluate(`window.setTimeout = (callback, _, argument) => { window.runRefresh = () => { window.runRefresh = null; callback(argument) } }`)
