@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,13 +12,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
 // These are expected failures. Each fails once its bug is fixed.
 
-// commandGate delays the commands of all nodes until remainingCount have arrived, so that they are in flight together.
+// commandGate delays the writes of all nodes until remainingCount have arrived, so that they are in flight together.
 type commandGate struct {
 	mutex          sync.Mutex
 	remainingCount int
@@ -30,6 +32,10 @@ type gatedHost struct {
 }
 
 func (h gatedHost) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
+	// A leader enqueues this before the first write of a partition, possibly several times.
+	if bytes.Equal(command, partition.EncodeClock(testNow, false)) {
+		return h.Host.Enqueue(group, command, done)
+	}
 	h.gate.mutex.Lock()
 	defer h.gate.mutex.Unlock()
 	command = slices.Clone(command)
