@@ -20,7 +20,14 @@ func TestLeaderThatReceivesOneLaneLateHandsOver(t *testing.T) {
 	receiver := c.getNode(congested).transport
 	receiver.HandleMessage("bulk.block", func([]byte) { <-t.Context().Done() })
 	c.getNode(others[0]).transport.Send(receiver.Address(), "bulk.block", nil)
-	c.waitForOtherLeader(congested)
+	c.waitUntil("another node leads", func() bool {
+		// A write that the scheduler has delayed counts until three more follow, and these groups are idle.
+		for _, id := range others {
+			host := c.getHost(id)
+			host.update(func() { clear(host.writer.finishedTicks[:]) })
+		}
+		return slices.Contains(others, c.findLeader(testGroup))
+	})
 	c.propose(testGroup, "a")
 }
 
