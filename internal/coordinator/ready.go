@@ -49,11 +49,13 @@ func (s *Service) Ready() error {
 			return err
 		}
 	}
-	if err := s.checkJoined(catalog); err != nil {
+	// A node that cannot dial may never join, and only servingFault names that cause.
+	servingFault := s.servingFault.Get()
+	if err := s.checkJoined(catalog); err != nil && !errors.Is(servingFault, errCannotDial) {
 		return err
 	}
-	if err := s.servingFault.Get(); err != nil {
-		return ErrNotReady.Errorf("%v", err)
+	if servingFault != nil {
+		return ErrNotReady.Errorf("%v", servingFault)
 	}
 	return nil
 }

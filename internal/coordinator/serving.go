@@ -23,7 +23,10 @@ const (
 	maxServingGap = 5 * time.Second
 )
 
-var errServingUnchecked = errors.New("the node has not yet checked that it reaches its peers and that all partitions serve")
+var (
+	errServingUnchecked = errors.New("the node has not yet checked that it reaches its peers and that all partitions serve")
+	errCannotDial       = errors.New("this node cannot connect to its peers")
+)
 
 // runServingCheck maintains s.servingFault. A node's own replicas do not show whether it can take
 // writes and answer queries: those need every partition, and links that work in both directions.
@@ -102,7 +105,7 @@ func (s *Service) checkOutboundConnection() error {
 		return nil
 	}
 	if peer := live[rand.IntN(len(live))]; !s.config.Transport.CanDial(s.ctx, s.resolveAddress(peer)) {
-		return fmt.Errorf("this node cannot connect to its peers, such as node %d", peer)
+		return fmt.Errorf("%w, such as node %d", errCannotDial, peer)
 	}
 	return nil
 }

@@ -48,4 +48,11 @@ func TestNodeThatCannotDialIsNotReady(t *testing.T) {
 		require.Error(c, node.Ready())
 		assert.ErrorContains(t, node.Ready(), "cannot connect to its peers")
 	})
+
+	// A slower node has not joined its groups when the coordinator stops counting it as alive.
+	c.waitUntil(func(t *assert.CollectT) {
+		require.False(t, node.getCatalog().Nodes[node.LocalNode()].Alive)
+		node.hasJoinedGroups.Store(false)
+		assert.ErrorContains(t, node.Ready(), "cannot connect to its peers")
+	})
 }
