@@ -12,8 +12,8 @@ import (
 	"panedb/internal/coordinator/metadata"
 )
 
+// It is not parallel: under -race, decoding a document of maxPushedBytes beside other clusters can exceed coordinatorTimeout.
 func TestEpochIsReturnedWithTheDocumentsOfItsOpening(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 5)
 	for round := range byte(4) {
 		// A value that is too large for a directive is always pulled.

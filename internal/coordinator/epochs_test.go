@@ -162,8 +162,8 @@ func TestDocumentsReachEveryNode(t *testing.T) {
 }
 
 // A node outside the metadata group restarts without documents, and pulls them only after a directive.
+// It is not parallel, for the reason of TestEpochIsReturnedWithTheDocumentsOfItsOpening.
 func TestRestartedNodeReturnsNoEpochBeforeItHasTheDocuments(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 4)
 	voters := c.findCoordinator().getCatalog().Groups[0].Replicas
 	node := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !slices.Contains(voters, node.LocalNode()) })]
