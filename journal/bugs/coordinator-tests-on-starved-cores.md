@@ -1,7 +1,7 @@
 # Tests of the coordinator time out on starved cores
 
 - **Found by:** a model, in repeated runs of the package with `GOMAXPROCS=32` on 8 cores that had 50 to 190 runnable threads.
-- **Showed as:** under `-race`, 10 of 10 runs of the package failed. Without `-race`, 0 of 7 did.
+- **Showed as:** under `-race`, 10 of 13 runs of the package failed. Without `-race`, 0 of 7 did.
 
 | Test | Failures | Cause |
 |---|---|---|
