@@ -51,6 +51,8 @@ type sampleRun struct {
 	isRerun bool
 	// stateFiles is the result of selectStateFiles.
 	stateFiles []File
+	// sharedSeries is set by sendSeries.
+	sharedSeries sharedSeries
 	// sourceID, sourceReplicaLabels and omission are those of repository.Manifest and repository.Tenant.
 	sourceID            string
 	sourceReplicaLabels []string
@@ -342,6 +344,8 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 	overlapStart, err := r.findOverlapStart(ctx)
 	if err != nil {
 		return err
+	} else if r.sharedSeries, err = findSharedSeries(r.directory, files); err != nil {
+		return err
 	} else if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
@@ -349,6 +353,8 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
 		return err
 	} else if err := r.sendClientSamples(ctx); err != nil {
+		return err
+	} else if err := r.sendSharedPoints(ctx, files, omitted); err != nil {
 		return err
 	} else if err := r.sendSpans(ctx, files, overlapStart); err != nil {
 		return err
@@ -417,6 +423,9 @@ func (r *sampleRun) sendSelectedSeries(ctx context.Context, options restoreOptio
 		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
 			if isSelected != nil {
 				send = selectSeries(isSelected, send)
+			}
+			if options.isUnstored && len(r.sharedSeries) > 0 { // sendSharedPoints sends those.
+				send = selectSeries(func(series Series) bool { return !r.sharedSeries.contains(series) }, send)
 			}
 			for _, file := range files {
 				if err != nil || file.isRecorded() != options.isUnstored {

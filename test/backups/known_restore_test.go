@@ -30,19 +30,6 @@ func TestKilledDownloadHoldsAnUnrelatedAlert(t *testing.T) {
 	require.NotContains(t, reply, `"firing"`)
 }
 
-// A Prometheus forwards a series that the rule records too. The correct restore exits with 0, and saves those samples.
-func TestRestoreBesideSendersRefusesClientSamplesOfARecordedSeries(t *testing.T) {
-	t.Parallel()
-	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
-	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-hour
-	s.writeText(source, "anonymous", formatScrapes("load", end-5*minute, end+1)+formatScrapes("total", end-5*minute+7000, end))
-	s.queryTenant(source, "anonymous", "total", end)
-	s.requireCommand(source, "backup", s3Target)
-	s.writeText(target, "anonymous", formatScrapes("other", s.end-minute, s.end+1))
-	s.queryTenant(target, "anonymous", "other", s.end)
-	require.Contains(t, s.requireFailure(target, "restore", s3Target), "import-sources-merge")
-}
-
 // The backup in its target makes the cluster defer its first watermark. The correct count is 20.
 func TestImportBeforeTheFirstWatermarkSkipsTheStepsOfASender(t *testing.T) {
 	t.Parallel()
