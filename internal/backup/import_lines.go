@@ -128,7 +128,7 @@ func convertPoints(set labels.Labels, points promql.Series) Series {
 
 // importSeries does on this node what an Uploader does from a command, but waits for the watermark only if samples may expire.
 func (s *Service) importSeries(ctx context.Context, read func(visit func(Series) error) error) error {
-	plan, err := s.config.Rules.PlanImport(ctx)
+	plan, err := s.planImport(ctx)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -43,6 +44,13 @@ type beginRequest struct {
 	ConfirmedID uint64 `json:"confirmedId,omitempty"`
 	// Metadata has the names of families as the request's tenant knows them. It needs topology.ClusterVersion5.
 	Metadata []partition.MetricMetadata `json:"metadata,omitempty"`
+}
+
+func (s *Service) servePlan(r *http.Request) (any, error) {
+	if r.Form.Has("import") {
+		return s.planImport(r.Context())
+	}
+	return s.config.Rules.PlanImport(r.Context())
 }
 
 func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) (_ []byte, err error) {
@@ -131,14 +139,19 @@ func (s *Service) finishImport(ctx context.Context, options restoreOptions, newe
 	return newestTime, s.raiseHistoryEnd(ctx, newestTime)
 }
 
-// fetchPlan fails at once for a wrong address or token.
-func (s *session) fetchPlan(ctx context.Context) (epoch epochInfo, plan recording.ImportPlan, err error) {
+// fetchPlan is for a restore. It fails at once for a wrong address or token.
+func (s *session) fetchPlan(ctx context.Context) (epochInfo, recording.ImportPlan, error) {
+	return s.fetchPlanWithParameters(ctx, nil)
+}
+
+// fetchPlanWithParameters is fetchPlan with parameters of planPath.
+func (s *session) fetchPlanWithParameters(ctx context.Context, parameters url.Values) (epoch epochInfo, plan recording.ImportPlan, err error) {
 	if epoch, err = s.openEpoch(ctx, map[string]int64{"min_watermark": 0}); err == nil && !epoch.PlansImports {
 		err = errors.New("the node runs an earlier release; pass the --url of an upgraded node, or run the command of that release")
 	}
 	if err == nil {
 		err = s.retry(ctx, func(ctx context.Context) error {
-			return s.client.Call(ctx, http.MethodPost, planPath, nil, &plan)
+			return s.client.Call(ctx, http.MethodPost, planPath, parameters, &plan)
 		})
 	}
 	return epoch, plan, err

@@ -44,7 +44,7 @@ import (
 //	               optionally senders, which allows pages with them, and pending_id and last_pending_id, as in store.Reader.SelectPendingSamples;
 //	               optionally state_part, a partition.StatePart, for state pages
 //	GET  recorded  epoch, watermark, lateness; optionally heartbeat
-//	POST plan
+//	POST plan      optionally import, for one that is not a restore
 //	POST begin     the body is a beginRequest
 //	POST restore   those of restoreOptions; the body is a page
 //	POST finish    newest_time, skips_history, restore_id; the reply is the time that the watermark will reach
@@ -173,7 +173,7 @@ func Register(server *api.Server, config Config) *Service {
 	config.Transport.Handle(targetReadMethod, rpc.CatchPanics(s.handlePeerTargetRead))
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
-	server.HandleData(api.TenantAdmin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
+	server.HandleData(api.TenantAdmin, "POST "+planPath, s.servePlan)
 	server.HandleData(api.TenantAdmin, "POST "+finishPath, s.serveFinish)
 	server.HandleData(api.Admin, "POST "+layoutPath, s.readLayout)
 	s.handleLines(server)

@@ -37,7 +37,7 @@ func NewUploader(ctx context.Context, client api.Client, progress *Progress) (*U
 // Begin precedes all other calls. sources holds the names of the labeled sources, by the labels that
 // their series get. readAll visits all series. It is called only if the cluster refuses some now.
 func (u *Uploader) Begin(ctx context.Context, sources map[string]string, readAll func(visit func(Series) error) error) error {
-	epoch, plan, err := u.fetchPlan(ctx)
+	epoch, plan, err := u.fetchPlanWithParameters(ctx, formatIntegers(map[string]int64{"import": 1}))
 	if err != nil {
 		return err
 	}

@@ -14,16 +14,21 @@ import (
 
 // These tests cover the imports and the restores with which a cluster begins, before its first sender.
 
-// importScrapes imports a sample of each series for each 15 s in [start, end), 7 s off the grid.
+// importScrapes imports the file of writeScrapeFile.
 func (s *site) importScrapes(cluster *localcluster.Cluster, start, end int64, allSeries ...string) {
+	path := s.writeScrapeFile(start, end, allSeries...)
+	s.requireCommand(cluster, "import", path, "--state-file", path+".state")
+}
+
+// writeScrapeFile writes an OpenMetrics file with a sample of each series for each 15 s in [start, end), 7 s off the grid.
+func (s *site) writeScrapeFile(start, end int64, allSeries ...string) (path string) {
 	var text strings.Builder
 	for _, series := range allSeries {
 		for timestamp := start + 7000; timestamp < end; timestamp += minute / 4 {
 			fmt.Fprintf(&text, "%s 1 %d\n", series, timestamp/1000)
 		}
 	}
-	path := harness.WriteFile(s.t, "history.om", text.String()+"# EOF\n")
-	s.requireCommand(cluster, "import", path, "--state-file", path+".state")
+	return harness.WriteFile(s.t, "history.om", text.String()+"# EOF\n")
 }
 
 // The import ends before the backup, or after it.

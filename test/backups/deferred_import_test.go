@@ -1,0 +1,57 @@
+package backups
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/localcluster"
+	"panedb/test/harness"
+)
+
+// startReplacement starts a cluster with a recording rule, whose --backup-target has a backup through s.end - hour.
+func (s *site) startReplacement() *localcluster.Cluster {
+	source, directory := s.startCluster(1, map[string]any{"partitions": 2}), s.t.TempDir()
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-hour-minute, s.end-hour+1))
+	s.queryTenant(source, "anonymous", "load", s.end-hour)
+	s.requireCommand(source, "backup", directory)
+	return s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(s.t)}, "backup-target": directory})
+}
+
+// The backup in its target makes the cluster defer its first watermark.
+func TestImportBeforeTheFirstWatermarkKeepsTheStepsOfASender(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	target := s.startReplacement()
+	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
+	harness.WaitUntil(t, func() error {
+		var status struct{ Producers int }
+		if harness.GetData(t, target.URLs()[0], "/api/v1/status/cluster", nil, &status); status.Producers == 0 {
+			return errors.New("the status has no producer")
+		}
+		return nil
+	})
+	var planCount atomic.Int64
+	proxyURL := s.startProxy(target.URLs()[0], func(name string, isDone bool) bool {
+		if name == "plan" && !isDone && planCount.Add(1) == 2 { // The command would repeat it until the end of the wait.
+			harness.AdvanceWatermark(t, target, s.end)
+		}
+		return true
+	})
+	path := s.writeScrapeFile(s.end-hour, s.end, "other")
+	output, err := s.newCommand(proxyURL, target.AdminToken, "import", path, "--state-file", path+".state").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
+	require.Equal(t, map[string]float64{"{}": 240}, harness.Query(t, target.URLs()[0], "count_over_time(other[1h])", s.end))
+}
+
+// No sender would end a wait.
+func TestImportIntoAReplacementWithoutSendersSkipsItsHistory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	target := s.startReplacement()
+	s.importScrapes(target, s.end-5*minute, s.end, "load", "total")
+	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end-1000))
+}
