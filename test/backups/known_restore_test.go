@@ -3,6 +3,7 @@ package backups
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,45 @@ func TestImportOfOneMetricAfterARestoreEndsTheWaitForItsProducer(t *testing.T) {
 	reply, err := harness.Send(http.MethodPost, target.URLs()[0]+"/api/v1/import/prometheus", formatScrapes("load", end, s.end), tenant.Header, resolveTenant("anonymous"))
 	require.NoError(t, err)
 	require.Contains(t, reply.Body, "sample-too-late")
+}
+
+// The sender of blue has yet to return when green is restored from a later backup. The correct reply to its backlog is 204.
+func TestRestoreOfAnotherTenantFromALaterBackupEndsTheWaitForSenders(t *testing.T) {
+	t.Parallel()
+	s, options, directories := newSite(t), map[string]any{"partitions": 2}, map[string]string{}
+	for tenantName, end := range map[string]int64{"blue": s.end - 30*minute, "green": s.end} {
+		source := s.startCluster(1, options)
+		s.writeText(source, tenantName, formatScrapes("load", end-5*minute, end+1))
+		s.queryTenant(source, tenantName, "load", end)
+		directories[tenantName] = t.TempDir()
+		s.requireCommand(source, "backup", directories[tenantName])
+	}
+	target := s.startCluster(1, options)
+	s.requireCommand(target, "restore", directories["blue"], "--tenant", "blue")
+	s.requireCommand(target, "restore", directories["green"], "--tenant", "green")
+	reply, err := harness.Send(http.MethodPost, target.URLs()[0]+"/api/v1/import/prometheus", formatScrapes("load", s.end-30*minute, s.end), tenant.Header, "blue")
+	require.NoError(t, err)
+	require.Contains(t, reply.Body, "sample-too-late")
+}
+
+// The write path is far slower than an install of files. The correct restore sends no page of samples.
+func TestRestoreIntoOtherPartitionsReplaysSamples(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-minute, s.end+1))
+	s.queryTenant(source, "anonymous", "load", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	for partitionCount, expectsPages := range map[int]bool{2: false, 3: true} {
+		target := s.startCluster(1, map[string]any{"partitions": partitionCount})
+		var hasPages atomic.Bool
+		output, err := s.newCommand(s.startProxy(target.URLs()[0], func(name string, _ bool) bool {
+			if name == "restore" {
+				hasPages.Store(true)
+			}
+			return true
+		}), target.AdminToken, "restore", s3Target).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Equal(t, expectsPages, hasPages.Load(), "%d partitions", partitionCount)
+	}
 }
