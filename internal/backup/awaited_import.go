@@ -20,10 +20,10 @@ import (
 // An import moves the watermark, and with it the limit of awaitedSenders. It may do so only as far as it has filled the time since the
 // backup for each awaited producer, or the backlogs of the others would be too late.
 
-// readRestoredSenders reads the local copy. isAwaited is false unless a restore has begun, and its senders are still awaited.
+// readRestoredSenders reads the local copy. isAwaited reports that the senders of a backup are awaited, whether or not its restore has begun.
 func (s *Service) readRestoredSenders() (senders awaitedSenders, isAwaited bool) {
 	encoded, _ := s.config.Coordinator.GetDocument(metadata.RestoreKey)
-	isAwaited = len(encoded) > 0 && json.Unmarshal(encoded, &senders) == nil && !senders.IsPresumed
+	isAwaited = len(encoded) > 0 && json.Unmarshal(encoded, &senders) == nil
 	return senders, isAwaited
 }
 

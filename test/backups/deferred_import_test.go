@@ -12,19 +12,19 @@ import (
 )
 
 // startReplacement starts a cluster with a recording rule, whose --backup-target has a backup through s.end - hour.
-func (s *site) startReplacement() *localcluster.Cluster {
+func (s *site) startReplacement() (_ *localcluster.Cluster, directory string) {
 	source, directory := s.startCluster(1, map[string]any{"partitions": 2}), s.t.TempDir()
 	s.writeText(source, "anonymous", formatScrapes("load", s.end-hour-minute, s.end-hour+1))
 	s.queryTenant(source, "anonymous", "load", s.end-hour)
 	s.requireCommand(source, "backup", directory)
-	return s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(s.t)}, "backup-target": directory})
+	return s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(s.t)}, "backup-target": directory}), directory
 }
 
 // The backup in its target makes the cluster defer its first watermark.
 func TestImportBeforeTheFirstWatermarkKeepsTheStepsOfASender(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	target := s.startReplacement()
+	target, _ := s.startReplacement()
 	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
 	harness.WaitUntil(t, func() error {
 		var status struct{ Producers int }
@@ -51,7 +51,20 @@ func TestImportBeforeTheFirstWatermarkKeepsTheStepsOfASender(t *testing.T) {
 func TestImportIntoAReplacementWithoutSendersSkipsItsHistory(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	target := s.startReplacement()
+	target, _ := s.startReplacement()
 	s.importScrapes(target, s.end-5*minute, s.end, "load", "total")
 	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", s.end-1000))
+}
+
+// The import has another producer than the backup, whose sender returns last.
+func TestImportBeforeARestoreRefusesNoBacklog(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	target, directory := s.startReplacement()
+	backupID := s.listBackups(target, directory)[0]
+	s.importScrapes(target, s.end-hour, s.end, `other{job="b"}`)
+	s.requireCommand(target, "restore", directory, "--backup", backupID)
+	s.writeText(target, "anonymous", formatScrapes("load", s.end-hour, s.end+1))
+	harness.AdvanceWatermark(t, target, s.end)
+	require.Equal(t, map[string]float64{"{}": 480}, harness.Query(t, target.URLs()[0], "sum(count_over_time(load[1h])) + sum(count_over_time(other[1h]))", s.end))
 }
