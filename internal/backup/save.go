@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
@@ -123,7 +124,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		if !isKept || !isRestorable(decoded) {
 			return nil
 		}
-		isComputed := func(int64) bool { return false }
+		isComputed := func(int64, bool) bool { return false }
 		if options.isUnstored { // A stored copy would override the corrections of those points.
 			var err error
 			if isComputed, err = s.config.Rules.NewComputedFilter(ctx, decoded.Labels); err != nil {
@@ -137,7 +138,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			}
 		}
 		for index, timestamp := range decoded.Timestamps {
-			if timestamp < options.minTime || timestamp > options.maxTime || isComputed(timestamp) {
+			if timestamp < options.minTime || timestamp > options.maxTime || isComputed(timestamp, value.IsStaleNaN(decoded.Values[index])) {
 				continue
 			}
 			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index], Sender: decoded.Sender}

@@ -114,7 +114,7 @@ type Rules interface {
 	MarkImportedSamples(context.Context, []ingest.Sample) error
 	OmitRecordedSamples(context.Context, []ingest.Sample, recording.ImportComparison) (_ []ingest.Sample, ruleOutputCount int, _ error)
 	RefreshBoundaries(context.Context) error
-	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
+	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64, isStaleMarker bool) bool, err error)
 }
 
 // Service serves the endpoints. No goroutine outlives a request or Run.

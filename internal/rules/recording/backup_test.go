@@ -50,7 +50,7 @@ func TestComputedFilterSeesTheBoundaryOfTheCurrentPane(t *testing.T) {
 	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r"))
 	require.NoError(t, err)
 	boundary := node.ownedRecordings["r"].boundary
-	require.Equal(t, []bool{false, true}, []bool{isComputed(boundary), isComputed(boundary + pane)})
+	require.Equal(t, []bool{false, true}, []bool{isComputed(boundary, false), isComputed(boundary+pane, false)})
 }
 
 // A backup has the stored samples too, and must not have two values for one time.

@@ -311,7 +311,8 @@ func (s *Service) RefreshBoundaries(ctx context.Context) error {
 }
 
 // NewComputedFilter returns a function that reports whether the rules have yet to store the step of a series at a time.
-func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64) bool, err error) {
+// It is false for a stale marker at the first step of a rule, which has no earlier step to compute that from.
+func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64, isStaleMarker bool) bool, err error) {
 	ranges := map[*ruleset.Rule]ruleset.TimeRange{}
 	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
 	if recorded := s.GetRuleSet().Recordings[series.Get(model.MetricNameLabel)]; err == nil && recorded != nil {
@@ -327,9 +328,10 @@ func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (
 			}
 		}
 	}
-	return func(time int64) bool {
+	return func(time int64, isStaleMarker bool) bool {
 		for member, unstored := range ranges {
-			if time > unstored.After && time <= unstored.Through && !isFrozen(member, series, time) {
+			isFirstMarker := isStaleMarker && time <= member.Since+member.StepInterval
+			if time > unstored.After && time <= unstored.Through && !isFirstMarker && !isFrozen(member, series, time) {
 				return true
 			}
 		}

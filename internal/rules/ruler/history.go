@@ -147,6 +147,6 @@ func (r *Ruler) RefreshBoundaries(ctx context.Context) error {
 }
 
 // NewComputedFilter is recording.Service.NewComputedFilter.
-func (r *Ruler) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64) bool, err error) {
+func (r *Ruler) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64, isStaleMarker bool) bool, err error) {
 	return r.getService(ctx).NewComputedFilter(ctx, series)
 }

@@ -1,0 +1,62 @@
+package backups
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/localcluster"
+)
+
+// restoreGreenAfterBlue returns a cluster with the backup of source. It has a watermark when green is restored, and so does not adopt its rules.
+func (s *site) restoreGreenAfterBlue(source *localcluster.Cluster) *localcluster.Cluster {
+	s.requireCommand(source, "backup", s3Target)
+	target := s.startCluster(1, map[string]any{"partitions": 2})
+	for _, tenantName := range []string{"blue", "green"} {
+		s.requireCommand(target, "restore", s3Target, "--tenant", tenantName)
+	}
+	return target
+}
+
+// In each step another series has a point, and that of the step before ends.
+func TestRestoredGroupKeepsTheStaleMarkersOfItsFirstStep(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: g, rules: [{record: busy, expr: load > 0}]}", "green")
+	var text strings.Builder
+	for step := range int64(60) {
+		timestamp := s.end - (59-step)*minute/4
+		fmt.Fprintf(&text, "load{pod=\"%d\"} 1 %d\nload{pod=\"%d\"} 0 %d\n", step, timestamp, step-1, timestamp)
+	}
+	s.writeText(source, "green", text.String())
+	s.writeText(source, "blue", formatScrapes("load", s.end-5*minute, s.end+1))
+	const expression = "sum_over_time(count(busy)[15m:15s])"
+	require.Contains(t, s.queryTenant(source, "green", expression, s.end), `"60"`)
+	require.Contains(t, s.queryTenant(s.restoreGreenAfterBlue(source), "green", expression, s.end), `"60"`)
+}
+
+// The edit also ends a series.
+func TestRestoredGroupKeepsThePointsBeforeItsLastEdit(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, start := s.startCluster(1, map[string]any{"partitions": 2}), s.end-15*minute
+	for _, version := range []struct {
+		expression string
+		end        int64
+	}{{"sum by (job) (load)", s.end - 2*minute}, {"100 * sum(load)", s.end}} {
+		s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: g, rules: [{record: total, expr: '"+version.expression+"'}]}", "green")
+		for _, tenantName := range []string{"green", "blue"} {
+			s.writeText(source, tenantName, formatScrapes(`load{job="a"}`, start, version.end+1))
+		}
+		s.queryTenant(source, "green", "total", version.end)
+		start = version.end
+	}
+	const expression = "sum(total)[15m:15s]"
+	expected := s.queryTenant(source, "green", expression, s.end)
+	require.Contains(t, expected, `"1"`)
+	require.Equal(t, expected, s.queryTenant(s.restoreGreenAfterBlue(source), "green", expression, s.end))
+}
