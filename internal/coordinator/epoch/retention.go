@@ -85,10 +85,21 @@ func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
 	// The time since a restored backup with recorded points is a downtime too: its unstored points still need their inputs.
 	restoredTime := metadata.ParseTimeDocument(d.catalog.Documents[metadata.MinSettledTimeKey].Value)
 	lag := d.opened.RetentionLag + nextWatermark - max(d.opened.Watermark, restoredTime) - 2*elapsed
-	if (d.opened.LiveWatermark == 0 && restoredTime == 0) || lag <= maxRetentionStep {
+	if (d.opened.LiveWatermark == 0 && restoredTime == 0) || lag <= d.getMaxRetentionStep() {
 		return 0
 	}
 	return lag
+}
+
+// getMaxRetentionStep returns maxRetentionStep, or less if such a step would expire the inputs of unstored points.
+// It leaves half of maxRecordingDelay for the points that the lateness window has passed before the step.
+func (d *Driver) getMaxRetentionStep() int64 {
+	inputAge := d.catalog.GetMaxRuleInputAge()
+	if inputAge == 0 {
+		return maxRetentionStep
+	}
+	retention, _ := d.getLongestRetention()
+	return min(maxRetentionStep, max(retention-inputAge-max(d.opened.Lateness, topology.MaxLateness), maxRecordingDelay)-maxRecordingDelay/2)
 }
 
 // getLongestRetention returns the longest retention of any member. One that has not reported in

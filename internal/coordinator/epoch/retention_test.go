@@ -156,6 +156,24 @@ func TestRetentionFollowsTheJumpAfterARestoreOfRecordedPointsSlowly(t *testing.T
 	}
 }
 
+// The jump is below maxRetentionStep. The oldest unstored step is 5 minutes before the lateness window.
+func TestJumpOfUnderAnHourExpiresNoInputOfAnUnstoredStep(t *testing.T) {
+	const minute, backupTime = hour / 60, testClock - 55*hour/60
+	for inputAge, expectedCutoff := range map[int64]int64{0: testClock - hour, 45 * minute: backupTime - 85*minute} {
+		s := newScenario(t)
+		s.state.Opened.Watermark = backupTime
+		s.state.Catalog.Documents = map[string]metadata.Document{
+			metadata.MinSettledTimeKey: {Value: fmt.Append(nil, backupTime-topology.MaxLateness)},
+			metadata.RuleInputAgesKey:  {Value: fmt.Appendf(nil, `{"a": %d}`, inputAge)},
+		}
+		s.startTerm()
+		s.driver.machine.Observe(watermark.Observation{Now: s.now, Clock: testClock, MinWatermark: testClock})
+		s.wait(10_000)
+		require.InDelta(t, testClock, s.state.Opened.Watermark, 120_000)
+		require.InDelta(t, expectedCutoff, s.state.Opened.RetentionCutoff, 120_000, "input age %d", inputAge)
+	}
+}
+
 // This is an expected failure: see docs/known-issues.md.
 func TestRetentionExpiresInputsOfUnstoredStepsWithALongWindow(t *testing.T) {
 	for name, test := range map[string]struct{ retention, inputAge, sizeCutoff int64 }{
