@@ -91,6 +91,8 @@ func TestListRisks(t *testing.T) {
 		`sum by (a, b) (x) * on (a) max by (a) (y)`:                    {`count(count by (a) (sum by (a, b) (x)) > 1)`},
 		`sum(x * on (a) group_left (b) y)`:                             {`count(x{b!=""})`, `count(count by (a) (y) > 1)`},
 		`sum(rate({job="a"}[5m]))`:                                     {permanentRisk.Text},
+		`max_over_time((x or y)[5m:])`:                                 {permanentRisk.Text},
+		`max_over_time((x and y)[5m:])`:                                {`count(max_over_time((x{added!=""} and y{added!=""})[5m:]))`},
 		`sum by (added) (x)`:                                           {`count(sum by (added) (x{added!=""}))`},
 	} {
 		recorded := Rule{Tree: parseExpression(t, text), Labels: labels.FromStrings("added", "1")}

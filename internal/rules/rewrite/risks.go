@@ -32,7 +32,8 @@ func (r *Rule) ListRisks() []Risk {
 	parser.Inspect(r.Tree, func(node parser.Node, path []parser.Node) error {
 		count := len(risks)
 		risks.addNode(node)
-		if len(risks) > count && slices.ContainsFunc(path, isSubquery) { // Its steps are not those of the rule.
+		// The steps of a subquery are not those of the rule. Across them, the rows of a union can differ only in their name.
+		if (len(risks) > count || isUnion(node)) && slices.ContainsFunc(path, isSubquery) {
 			risks = append(risks[:count], permanentRisk)
 		}
 		return nil
@@ -49,6 +50,11 @@ var permanentRisk = Risk{Text: "vector(1)"}
 func isSubquery(node parser.Node) bool {
 	_, found := node.(*parser.SubqueryExpr)
 	return found
+}
+
+func isUnion(node parser.Node) bool {
+	binary, isBinary := node.(*parser.BinaryExpr)
+	return isBinary && binary.Op == parser.LOR
 }
 
 type riskList []Risk
