@@ -22,6 +22,16 @@ func TestSumTakesSeriesThatDifferOnlyInTheirUnit(t *testing.T) {
 	expectBug(t, http.StatusUnprocessableEntity, http.StatusOK, reply.Status)
 }
 
+// The rule fails from the step at which host a has two series, so its last point of host b has the value 1.
+func TestRuleThatFailsForATypeLabelHasPointsUnderAMatcher(t *testing.T) {
+	t.Parallel()
+	rules := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, interval: 15s, rules: [{record: recorded, expr: 'max_over_time(load[5m])'}]}]")
+	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": []string{rules}}).URLs()[0]
+	end := time.Now().Add(-30 * time.Second).Truncate(15 * time.Second).UnixMilli()
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"a\"} 1 %d\nload{instance=\"b\"} 1 %[1]d\nload{instance=\"a\",__type__=\"gauge\"} 2 %d\nload{instance=\"b\"} 2 %[2]d\n", end-15_000, end))
+	expectBug(t, 1, 2, harness.Query(t, nodeURL, `sum(recorded{instance="b"})`, end)["{}"])
+}
+
 func TestProducerWhoseSamplesAreAllTooLateIsNotListed(t *testing.T) {
 	nodeURL, end := startNode(t)
 	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"current\"} 1 %d\n", end))
