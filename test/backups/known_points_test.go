@@ -44,22 +44,6 @@ func TestLateSampleMissesThePointsOfATenantThatIsRestoredSecond(t *testing.T) {
 	require.Equal(t, 1.0, harness.Query(t, target.URLs()[0], "sum(hosts)", s.end)["{}"])
 }
 
-// The correct count is 2.
-func TestBacklogBeforeARestoreMissesThePointsOfARestoredGroup(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	source, target, end := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 2}), s.end-30*minute
-	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", hostCountGroup, "anonymous")
-	s.writeBeforeDelayedHost(source, "anonymous", end)
-	s.requireCommand(source, "backup", s3Target)
-	s.writeText(target, "anonymous", formatBacklog(end, s.end))
-	harness.AdvanceWatermark(t, target, s.end)
-	s.queryTenant(target, "anonymous", "load", s.end)
-	s.requireCommand(target, "restore", s3Target)
-	require.Equal(t, 2.0, harness.Query(t, target.URLs()[0], "count(count_over_time(load[1m]))", end)["{}"])
-	require.Equal(t, 1.0, harness.Query(t, target.URLs()[0], "sum(hosts)", end)["{}"])
-}
-
 // The backlog has removed the points of missing, so the correct answer stays empty.
 func TestRestoreOfItsOwnBackupGivesAClusterItsDisprovedPointsAgain(t *testing.T) {
 	t.Parallel()

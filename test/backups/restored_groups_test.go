@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/localcluster"
+	"panedb/test/harness"
 )
 
 // restoreGreenAfterBlue returns a cluster with the backup of source. It has a watermark when green is restored, and so does not adopt its rules.
@@ -59,4 +60,24 @@ func TestRestoredGroupKeepsThePointsBeforeItsLastEdit(t *testing.T) {
 	expected := s.queryTenant(source, "green", expression, s.end)
 	require.Contains(t, expected, `"1"`)
 	require.Equal(t, expected, s.queryTenant(s.restoreGreenAfterBlue(source), "green", expression, s.end))
+}
+
+// The backup has unstored points that lack the last 4 minutes of a delayed host, whose backlog precedes the restore.
+func TestBacklogBeforeARestoreCorrectsThePointsOfARestoredGroup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target, end := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 2}), s.end-30*minute
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", hostCountGroup, "anonymous")
+	s.writeBeforeDelayedHost(source, "anonymous", end)
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", formatBacklog(end, s.end))
+	harness.AdvanceWatermark(t, target, s.end)
+	s.queryTenant(target, "anonymous", "load", s.end)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, 2.0, harness.Query(t, target.URLs()[0], "count(count_over_time(load[1m]))", end)["{}"])
+	// Both hosts count in the 33 steps from their first scrape on.
+	const expression = "sum(sum_over_time(hosts[1h]))"
+	require.Equal(t, 66.0, harness.Query(t, target.URLs()[0], expression, end)["{}"])
+	s.waitUntilStored(target, s.end)
+	require.Equal(t, 66.0, harness.Query(t, target.URLs()[0], expression, end)["{}"])
 }

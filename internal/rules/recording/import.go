@@ -113,7 +113,12 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 	if published.Producers > 0 || historyEnd >= published.Watermark {
 		return published.Producers > 0, nil
 	}
-	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{Tenant: s.Config.Tenant, MinTime: historyEnd + 1, MaxTime: published.Watermark})
+	return s.hasClientSamples(ctx, published, set, ruleset.TimeRange{After: historyEnd, Through: published.Watermark})
+}
+
+// hasClientSamples reports whether any sample at times is not the output of a rule.
+func (s *Service) hasClientSamples(ctx context.Context, published topology.Published, set *ruleset.Set, times ruleset.TimeRange) (bool, error) {
+	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{Tenant: s.Config.Tenant, MinTime: times.After + 1, MaxTime: times.Through})
 	return slices.ContainsFunc(names, func(name string) bool {
 		return set.Recordings[name] == nil && !IsRuleMetric(name)
 	}), err

@@ -177,6 +177,17 @@ func (s *Service) AnnounceGroups(ctx context.Context, restore Restore, groupHash
 	return s.saveLease(ctx, restore, false, groupHashes)
 }
 
+// DescribeRestoredHistory precedes the addition of groups by a restore, and its first write.
+func (s *Service) DescribeRestoredHistory(ctx context.Context, restore Restore) (ruleset.RestoredHistory, error) {
+	history := ruleset.RestoredHistory{End: restore.HistoryEnd, HasDeletions: len(restore.Source.Deletions) > 0, Rules: restore.Source.RecordingRules, Names: restore.Source.Names}
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	times := ruleset.TimeRange{After: restore.HistoryEnd - published.GetLateness(), Through: min(restore.HistoryEnd, published.Watermark)}
+	if err == nil && len(history.Names) > 0 && restore.HistoryEnd != 0 && times.After < times.Through {
+		history.HasLateSamples, err = s.hasClientSamples(ctx, published, s.GetRuleSet(), times)
+	}
+	return history, err
+}
+
 // ReserveRestore holds the rules for a restore of any samples so far, until its BeginRestore describes them.
 func (s *Service) ReserveRestore(ctx context.Context, id int64) error {
 	return s.saveLease(ctx, Restore{ID: id, NewestTime: s.getNow()}, false, nil)

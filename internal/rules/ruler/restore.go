@@ -24,7 +24,11 @@ func (r *Ruler) restoreGroups(ctx context.Context, restore recording.Restore) er
 	} else if err := r.getService(ctx).AnnounceGroups(ctx, restore, groupHashes); err != nil {
 		return err
 	}
-	return r.updateNamespaces(ruleset.WithRestoredHistory(ctx, restore.HistoryEnd, len(restore.Source.Deletions) > 0, restore.Source.RecordingRules), func(namespaces ruleset.Namespaces) error {
+	history, err := r.getService(ctx).DescribeRestoredHistory(ctx, restore)
+	if err != nil {
+		return err
+	}
+	return r.updateNamespaces(ruleset.WithRestoredHistory(ctx, history), func(namespaces ruleset.Namespaces) error {
 		for namespace, group := range restore.Source.Namespaces.ListGroups() {
 			if namespaces.FindGroup(namespace, group.Name) < 0 {
 				namespaces.PutGroup(namespace, group)

@@ -31,36 +31,45 @@ func (n Namespaces) HasEqualGroup(namespace string, group Group) bool {
 
 type restoredHistoryKey struct{}
 
-type restoredHistory struct {
-	end          int64
-	hasDeletions bool
-	// changeTimes holds, by recorded name, the last step time before a change of its rules in the source.
-	changeTimes map[string]int64
+// RestoredHistory describes the recorded points of a backup.
+type RestoredHistory struct {
+	// End is the time through which the backup has them.
+	End int64
+	// With HasDeletions, the cluster would compute others, since it lacks the samples of the backup's pending deletions.
+	HasDeletions bool
+	// HasLateSamples reports that the cluster has samples at the backup's unstored steps, which its points may lack.
+	HasLateSamples bool
+	Rules          RecordingRules
+	Names          map[string]RestoredName
 }
 
-// WithRestoredHistory marks a change of the rule set as that of a restore, whose backup has the recorded points through historyEnd.
-// With hasDeletions, the cluster would compute others, since it lacks the samples of the backup's pending deletions.
-func WithRestoredHistory(ctx context.Context, historyEnd int64, hasDeletions bool, source RecordingRules) context.Context {
+// WithRestoredHistory marks a change of the rule set as that of a restore.
+func WithRestoredHistory(ctx context.Context, history RestoredHistory) context.Context {
+	return context.WithValue(ctx, restoredHistoryKey{}, history)
+}
+
+// continueRestoredHistory follows prepareToReplace. In a change of WithRestoredHistory, the names that are new to previous start where the
+// backup ends, if that is earlier than usual or it HasDeletions. With HasLateSamples they compute its unstored steps again. None starts
+// before its last change in the source. A name that a rule of previous reads must not change that rule's points.
+func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
+	history, _ := ctx.Value(restoredHistoryKey{}).(RestoredHistory)
 	changeTimes := map[string]int64{}
-	for _, definition := range source.Definitions {
+	for _, definition := range history.Rules.Definitions {
 		changeTimes[definition.Name] = max(changeTimes[definition.Name], definition.Since, definition.Until)
 	}
-	return context.WithValue(ctx, restoredHistoryKey{}, restoredHistory{historyEnd, hasDeletions, changeTimes})
-}
-
-// continueRestoredHistory follows prepareToReplace. In a change of WithRestoredHistory, the names that are new to previous start
-// where the backup ends, if that is earlier than usual or it hasDeletions, and never before their last change in the source.
-// A name that a rule of previous reads must not change that rule's points.
-func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
-	history, _ := ctx.Value(restoredHistoryKey{}).(restoredHistory)
-	for i := 0; history.end != 0 && i < len(d.Rules); i++ {
-		if definition := &d.Rules[i]; definition.IsRecording && previous.Recordings[definition.Name] == nil && !previous.isReadByRecording(definition.Name) {
-			if end := history.end - max(0, definition.QueryOffset.Milliseconds()); end < definition.Since || history.hasDeletions && definition.Since != 0 {
-				definition.Since = end
-			} else if definition.Since != 0 {
-				definition.Since = max(definition.Since, min(history.changeTimes[definition.Name], end))
-			}
+	for i := 0; history.End != 0 && i < len(d.Rules); i++ {
+		definition := &d.Rules[i]
+		if !definition.IsRecording || definition.Since == 0 || previous.Recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name) {
+			continue
 		}
+		end := history.End - max(0, definition.QueryOffset.Milliseconds())
+		since := min(definition.Since, end)
+		if boundary := history.Names[definition.Name].Boundary; history.HasDeletions {
+			since = end
+		} else if history.HasLateSamples && boundary > 0 {
+			since = min(since, boundary)
+		}
+		definition.Since = max(since, min(changeTimes[definition.Name], end))
 	}
 }
 
