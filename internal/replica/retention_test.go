@@ -62,6 +62,12 @@ func TestCleanStopsNeedNoSnapshot(t *testing.T) {
 
 	// Each node misses more than the part of the log that is kept for unknown followers.
 	for id := range topology.NodeID(3) {
+		// A follower can apply entries before its acknowledgement reaches the leader, which keeps them until then.
+		c.waitUntil("no follower needs the log", func() (isAcknowledged bool) {
+			host := c.getHost(id + 1)
+			host.update(func() { isAcknowledged = host.getGroup(testGroup).touch().GetRetention().FollowerSegment == 0 })
+			return isAcknowledged
+		})
 		require.Less(t, c.stopCleanly(id+1), int64(maxLogBytes/8))
 		missed := makeCommands(string('b'+rune(id)), 12, maxLogBytes/64)
 		c.propose(testGroup, missed...)
