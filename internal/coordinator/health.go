@@ -31,7 +31,7 @@ func (s *Service) Status(ctx context.Context) Status {
 	return s.fetchStatus(ctx, statusRequest{}, inspectionTimeout)
 }
 
-// ConfirmStatus is Status, but counts a node as alive only if it has reported since the call.
+// ConfirmStatus is Status, but counts a node as alive only if it has answered a round that began after the call.
 func (s *Service) ConfirmStatus(ctx context.Context) Status {
 	return s.fetchStatus(ctx, statusRequest{NeedsNewReports: true}, inspectionTimeout+epoch.MaxReportAge)
 }
@@ -51,14 +51,13 @@ func (s *Service) fetchStatus(ctx context.Context, request statusRequest, timeou
 }
 
 func (s *Service) handleStatus(ctx context.Context, request statusRequest) (Status, error) {
-	calledAt := time.Now()
 	health, isCoordinator := s.readDriverHealth(ctx)
-	// Within epoch.MaxReportAge, each node has reported again or has left health.Nodes.
-	for elapsed := time.Duration(0); isCoordinator && request.NeedsNewReports && hasOlderReport(health, elapsed); {
+	// A report of this round can arrive after its node has stopped. Within epoch.MaxReportAge of
+	// that, each node has answered a later round or has left health.Nodes.
+	for round := health.Round; isCoordinator && request.NeedsNewReports && hasReportUpTo(health, round); {
 		if !syncutil.Sleep(ctx, retryDelay) {
 			return Status{}, ctx.Err()
 		}
-		elapsed = time.Since(calledAt)
 		health, isCoordinator = s.readDriverHealth(ctx)
 	}
 	if !isCoordinator {
@@ -67,9 +66,9 @@ func (s *Service) handleStatus(ctx context.Context, request statusRequest) (Stat
 	return buildStatus(s.getCatalog(), s.identity.Node, s.state.Get().Published, health), nil
 }
 
-func hasOlderReport(health epoch.Health, age time.Duration) bool {
+func hasReportUpTo(health epoch.Health, round uint64) bool {
 	for _, node := range health.Nodes {
-		if node.ReportAge >= age.Milliseconds() {
+		if node.ReportedRound <= round {
 			return true
 		}
 	}

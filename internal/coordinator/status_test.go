@@ -3,7 +3,9 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -90,4 +92,30 @@ func TestConfirmedStatusIsNotHealthyRightAfterACrash(t *testing.T) {
 	})
 	c.crash(c.nodes[1+slices.IndexFunc(c.nodes[1:], func(node *testNode) bool { return node.LocalNode() != status.Coordinator })])
 	require.NotEqual(t, "healthy", asked.ConfirmStatus(c.ctx).Health)
+}
+
+func TestReportThatArrivesAfterACrashDoesNotConfirmItsNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var lastReport atomic.Pointer[epoch.Report]
+	crashed := c.nodes[(slices.Index(c.nodes, c.findCoordinator())+1)%len(c.nodes)]
+	crashedID := crashed.LocalNode()
+	for _, node := range c.nodes {
+		service := node.Service
+		node.config.Transport.HandleMessage(reportMethod, func(payload []byte) {
+			if report, err := epoch.DecodeReport(payload); err == nil && report.Node == crashedID {
+				lastReport.Store(&report)
+			}
+			service.receiveReport(payload)
+		})
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		assert.Equal(t, "healthy", crashed.ConfirmStatus(c.ctx).Health)
+		assert.NotNil(t, lastReport.Load())
+	})
+	c.crash(crashed)
+	service, delayed := c.findCoordinator().Service, *lastReport.Load()
+	delayed.Sequence++
+	defer time.AfterFunc(200*time.Millisecond, func() { service.receiveReport(delayed.Encode(nil)) }).Stop()
+	require.NotEqual(t, "healthy", service.ConfirmStatus(c.ctx).Health)
 }

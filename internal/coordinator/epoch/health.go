@@ -11,12 +11,14 @@ import (
 // UnknownSize is a count of series or bytes that has not been measured.
 const UnknownSize = -1
 
-// MaxReportAge bounds NodeHealth.ReportAge.
+// MaxReportAge is how long a node stays in Health.Nodes after its last report.
 const MaxReportAge = maxReportAge * time.Millisecond
 
 // Health is the Driver's soft state, for status pages.
 type Health struct {
 	Clock int64
+	// Round is the newest that has started.
+	Round uint64
 	// ServesEpoch is set if the published epoch is fresh enough for queries.
 	ServesEpoch     bool
 	SilentProducers int
@@ -33,8 +35,8 @@ type NodeHealth struct {
 	// IsIsolated is set if the node has faulty links into several zones.
 	IsIsolated bool
 	ClockSkew  int64 // the node's clock minus the cluster clock
-	// ReportAge is the time since its last report, in milliseconds.
-	ReportAge int64
+	// ReportedRound is the round that its last report answers.
+	ReportedRound uint64
 }
 
 // GroupHealth is the soft state of a group.
@@ -50,11 +52,11 @@ type GroupHealth struct {
 
 // GetHealth returns a copy of the soft state.
 func (d *Driver) GetHealth(now int64) Health {
-	health := Health{Clock: d.getClock(now), ServesEpoch: d.hasPublished && now-d.publishedOpenedAt <= MaxAge, Nodes: map[topology.NodeID]NodeHealth{}}
+	health := Health{Clock: d.getClock(now), Round: d.round, ServesEpoch: d.hasPublished && now-d.publishedOpenedAt <= MaxAge, Nodes: map[topology.NodeID]NodeHealth{}}
 	for _, member := range d.memberList {
 		if member.hasRecentReport(now) {
 			health.Nodes[member.id] = NodeHealth{
-				Condition: member.report.Condition, Slow: member.isSlow, IsIsolated: d.isolatedNodes[member.id], ClockSkew: member.clockOffset - d.clockOffset, ReportAge: now - member.reportedAt,
+				Condition: member.report.Condition, Slow: member.isSlow, IsIsolated: d.isolatedNodes[member.id], ClockSkew: member.clockOffset - d.clockOffset, ReportedRound: member.report.Round,
 			}
 		}
 	}
