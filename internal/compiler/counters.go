@@ -19,41 +19,48 @@ type CounterInput struct {
 	// The function reads the samples from Lookback to Offset before FixedTime or, if that is nil, before each step.
 	Lookback, Offset int64
 	FixedTime        *int64
+	// HasLookbackDelta is set if Lookback includes topology.LookbackDelta, which a request can replace.
+	HasLookbackDelta bool
 }
 
-// listCounterInputs omits selectors that another window function reads first.
+// ReturnsASample reports whether a window function returns one of its samples unchanged.
+func ReturnsASample(function *parser.Function) bool {
+	return slices.Contains([]string{"first_over_time", "last_over_time", "min_over_time", "max_over_time"}, function.Name)
+}
+
+// listCounterInputs omits selectors from which another window function computes a value first.
 func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 	parser.Inspect(root, func(node parser.Node, path []parser.Node) error {
 		selector, isSelector := node.(*parser.VectorSelector)
 		if !isSelector {
 			return nil
 		}
-		input := CounterInput{Matchers: selector.LabelMatchers, Lookback: selector.OriginalOffset.Milliseconds(), FixedTime: selector.Timestamp}
+		input := CounterInput{Matchers: selector.LabelMatchers, Lookback: selector.OriginalOffset.Milliseconds(), FixedTime: selector.Timestamp, HasLookbackDelta: true}
 		input.Offset = input.Lookback
 		if selector.Smoothed {
 			input.Offset -= topology.LookbackDelta // It interpolates with the next sample.
 		}
-		hasWindow := false
+		isWindow, hasOwnTime := false, selector.Timestamp != nil || selector.StartOrEnd != 0
 		for _, parent := range slices.Backward(path) {
 			switch parent := parent.(type) {
 			case *parser.MatrixSelector:
-				hasWindow, input.Lookback = true, input.Lookback+parent.Range.Milliseconds()
-				if selector.Anchored || selector.Smoothed {
-					input.Lookback += topology.LookbackDelta
-				}
+				isWindow, input.HasLookbackDelta = true, selector.Anchored || selector.Smoothed
+				input.Lookback += parent.Range.Milliseconds()
 			case *parser.SubqueryExpr:
-				if !hasWindow {
-					input.Lookback += topology.LookbackDelta
-				}
-				if hasWindow = true; input.FixedTime == nil {
+				if isWindow = true; !hasOwnTime {
 					input.Offset += parent.OriginalOffset.Milliseconds()
-					input.Lookback, input.FixedTime = input.Lookback+parent.Range.Milliseconds()+parent.OriginalOffset.Milliseconds(), parent.Timestamp
+					input.Lookback += parent.Range.Milliseconds() + parent.OriginalOffset.Milliseconds()
+					input.FixedTime, hasOwnTime = parent.Timestamp, parent.Timestamp != nil || parent.StartOrEnd != 0
 				}
 			case *parser.Call:
-				if hasWindow && input.Function == "" {
+				if isWindow && input.Function == "" && !ReturnsASample(parent.Func) {
 					input.Function = parent.Func.Name
 				}
+				isWindow = false
 			}
+		}
+		if input.HasLookbackDelta {
+			input.Lookback += topology.LookbackDelta
 		}
 		if slices.Contains(counterFunctions, input.Function) {
 			inputs = append(inputs, input)

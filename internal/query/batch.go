@@ -90,7 +90,7 @@ func (e *Engine) compileBatchMember(ctx context.Context, published topology.Publ
 	request.isRevision = query.IsRevision
 	plan, err := e.choosePlan(request, e.getLevel(query.Query), published, query.Steps)
 	if err == nil {
-		err = e.checkDeltas(ctx, plan.Plan, published, query.Steps)
+		err = e.checkDeltas(ctx, plan.Plan, request.getLookbackDelta(), published, query.Steps)
 	}
 	if err == nil && query.Keys != nil && plan.Keys.Contains(query.Keys.Name) && !plan.ReadsRawSamples() {
 		request.keys = query.Keys

@@ -33,7 +33,7 @@ type Copier interface {
 }
 
 // checkDeltas refuses a plan that reads a delta as the value of a counter.
-func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published topology.Published, steps matrix.Steps) error {
+func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, lookbackDelta int64, published topology.Published, steps matrix.Steps) error {
 	if len(plan.CounterInputs) == 0 || steps.Count == 0 || published.Watermark == 0 {
 		return nil
 	}
@@ -42,6 +42,9 @@ func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published
 		if input.FixedTime != nil {
 			start = min(max(*input.FixedTime, -maxTime), maxTime)
 			end = start
+		}
+		if input.HasLookbackDelta {
+			start -= lookbackDelta - topology.LookbackDelta
 		}
 		first, last := start-input.Lookback+1, min(end-input.Offset, published.Watermark)
 		if err := e.CheckCounterInput(ctx, published.Epoch, input.Function, CopiedSelector{Matchers: input.Matchers, MinTime: first, MaxTime: last}); err != nil {

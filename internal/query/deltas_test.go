@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -66,6 +67,8 @@ func TestRateIsRefusedExactlyIfItReadsADelta(t *testing.T) {
 		`rate({__name__=~"(?i)ORDERS"}[5m])`: true, `rate(sum(orders)[5m:])`: true, `rate(orders[1m:15s])`: true,
 		`rate(orders[1m] anchored)`: true, `rate(orders[1m] smoothed)`: true, `rate(orders[1m] anchored offset 3m)`: false,
 		`rate(orders[1m] smoothed offset 3m)`: true, `rate(orders[1m] smoothed offset 8m)`: false, `rate((orders smoothed)[1m:15s] offset 3m)`: true,
+		`rate(abs(last_over_time(orders[2m]))[1m:15s])`: true, `rate(last_over_time(orders[30s])[1m:15s])`: false, `rate(sum_over_time(orders[1h])[1m:15s])`: false,
+		`max_over_time(rate(orders[5m] @ start())[1m:10s] offset 1h)`: true, `max_over_time(rate(orders[5m:15s] @ end())[1m:10s] offset 1h)`: true,
 	} {
 		if _, err := engine.Instant(t.Context(), query.Request{Query: text}); isRefused {
 			require.ErrorIs(t, err, query.ErrDeltaCounter, text)
@@ -73,5 +76,10 @@ func TestRateIsRefusedExactlyIfItReadsADelta(t *testing.T) {
 		} else {
 			require.NoError(t, err, text)
 		}
+	}
+	cluster.Publish(watermark + 600_000)
+	for text, isRefused := range map[string]bool{`rate(orders[1m:15s])`: true, `rate(orders[1m])`: false} {
+		_, err := engine.Instant(t.Context(), query.Request{Query: text, LookbackDelta: 900_000})
+		require.Equal(t, isRefused, errors.Is(err, query.ErrDeltaCounter), "%s: %v", text, err)
 	}
 }

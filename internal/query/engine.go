@@ -320,7 +320,7 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 	for level := e.getLevel(request.Query); ; {
 		plan, err := e.choosePlan(request, level, published, steps)
 		if err == nil {
-			err = e.checkDeltas(ctx, plan.Plan, published, steps)
+			err = e.checkDeltas(ctx, plan.Plan, request.getLookbackDelta(), published, steps)
 		}
 		if err != nil {
 			return nil, err

@@ -5,13 +5,22 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/topology"
 )
 
 // valueIgnoringFunctions have results that do not depend on the values of their argument.
 var valueIgnoringFunctions = []string{"absent", "timestamp"}
 
-// ListValueSelectors returns the instant selectors whose values can reach the recorded series that pass matchers.
-func (r *Rule) ListValueSelectors(matchers []*labels.Matcher) []*parser.VectorSelector {
+// ValueSelector gives a step the value of a sample that is MinAge to MaxAge milliseconds older.
+type ValueSelector struct {
+	Matchers       []*labels.Matcher
+	MinAge, MaxAge int64
+}
+
+// ListValueSelectors returns the selectors whose values can reach the recorded series that pass matchers.
+func (r *Rule) ListValueSelectors(matchers []*labels.Matcher) []ValueSelector {
 	widened := *r
 	widened.Tree = removeRowSelections(r.Tree)
 	if restricted := widened.Restrict(matchers); restricted != nil {
@@ -41,20 +50,23 @@ func removeRowSelections(expression parser.Expr) parser.Expr {
 	}
 }
 
-// listValueSelectors returns the instant selectors whose values reach the result of expression.
+// listValueSelectors returns the selectors whose values reach the result of expression.
 //
 //	expression: sum(a) * b + count(c) + rate(d[5m]) and e
 //	result:     a, b
-func listValueSelectors(expression parser.Node) (selectors []*parser.VectorSelector) {
+func listValueSelectors(expression parser.Node) (selectors []ValueSelector) {
 	operands := parser.Children(expression)
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		return []*parser.VectorSelector{node}
+		offset := node.OriginalOffset.Milliseconds()
+		return []ValueSelector{{node.LabelMatchers, offset, offset + topology.LookbackDelta}}
 	case *parser.MatrixSelector, *parser.SubqueryExpr:
 		return nil
 	case *parser.Call:
 		if slices.Contains(valueIgnoringFunctions, node.Func.Name) {
 			return nil
+		} else if compiler.ReturnsASample(node.Func) {
+			return listWindowSelectors(node.Args[0])
 		}
 	case *parser.AggregateExpr:
 		if node.Op == parser.COUNT || node.Op == parser.COUNT_VALUES || node.Op == parser.GROUP {
@@ -71,6 +83,23 @@ func listValueSelectors(expression parser.Node) (selectors []*parser.VectorSelec
 	}
 	for _, operand := range operands {
 		selectors = append(selectors, listValueSelectors(operand)...)
+	}
+	return selectors
+}
+
+// listWindowSelectors is listValueSelectors for the samples of a range vector.
+func listWindowSelectors(window parser.Expr) (selectors []ValueSelector) {
+	switch node := compiler.UnwrapParentheses(window).(type) {
+	case *parser.MatrixSelector:
+		selectors = listValueSelectors(node.VectorSelector)
+		selectors[0].MaxAge = selectors[0].MinAge + compiler.ResolveInstantOffset(node.RangeExpr, node.Range).Milliseconds()
+	case *parser.SubqueryExpr:
+		offset := compiler.ResolveInstantOffset(node.OriginalOffsetExpr, node.OriginalOffset).Milliseconds()
+		selectors = listValueSelectors(node.Expr)
+		for index := range selectors {
+			selectors[index].MinAge += offset
+			selectors[index].MaxAge += offset + compiler.ResolveInstantOffset(node.RangeExpr, node.Range).Milliseconds()
+		}
 	}
 	return selectors
 }

@@ -38,10 +38,8 @@ func (s *Set) ListCopies(read query.CopiedSelector) (copied []CopiedSelector) {
 				continue
 			}
 			for _, selector := range member.Recorded.ListValueSelectors(read.Matchers) {
-				minAge := selector.OriginalOffset.Milliseconds()
-				maxAge := minAge + topology.LookbackDelta
-				source := query.CopiedSelector{Matchers: selector.LabelMatchers, MinTime: first - maxAge, MaxTime: last - minAge}
-				visit(CopiedSelector{source, read.minAge + minAge, read.maxAge + maxAge}, append(readers, member))
+				source := query.CopiedSelector{Matchers: selector.Matchers, MinTime: first - selector.MaxAge, MaxTime: last - selector.MinAge}
+				visit(CopiedSelector{source, read.minAge + selector.MinAge, read.maxAge + selector.MaxAge}, append(readers, member))
 			}
 		}
 	}
