@@ -45,17 +45,22 @@ func (o clientOptions) getStatus(ctx context.Context) (status node.Status, err e
 	return status, err
 }
 
-func printStatus(status node.Status) {
-	watermark := "none, no sample has arrived"
+func describeWatermark(status node.Status) string {
 	if status.Watermark != 0 {
 		age := time.Duration(status.Clock-status.Watermark) * time.Millisecond
-		watermark = fmt.Sprintf("%s (%s behind the clock)", formatTimestamp(status.Watermark), age.Round(time.Second))
+		return fmt.Sprintf("%s (%s behind the clock)", formatTimestamp(status.Watermark), age.Round(time.Second))
+	} else if status.Producers > 0 {
+		return "none yet; samples have arrived, and queries are empty while the cluster awaits further senders"
 	}
+	return "none, no sample has arrived"
+}
+
+func printStatus(status node.Status) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d, version %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount, status.ClusterVersion)
 	fewest := slices.MinFunc(status.Partitions, func(a, b coordinator.GroupStatus) int { return a.Copies - b.Copies })
 	fmt.Fprintf(table, "Health\t%s; every partition has at least %d of %d copies\n", status.Health, fewest.Copies, status.ExpectedCopies)
-	fmt.Fprintf(table, "Epoch\t%d\nWatermark\t%s\n", status.Epoch, watermark)
+	fmt.Fprintf(table, "Epoch\t%d\nWatermark\t%s\n", status.Epoch, describeWatermark(status))
 	printBackupStatus(table, status.Backups, status.Clock)
 	fmt.Fprintf(table, "Producers\t%d, %d lagging; %d more are silent\n\n", status.Producers, status.LaggingProducers, status.SilentProducers)
 	fmt.Fprintln(table, "NODE\tCLIENT\tPEER\tZONE\tSTATE\tREPLICAS\tLEADERS\tSERIES\tDISK\tFREE\tRELEASE\tDIRECTORY")
