@@ -56,7 +56,8 @@ func buildRelease(t *testing.T, commit string, edits ...func(t *testing.T, sourc
 	for _, edit := range edits {
 		edit(t, directory)
 	}
-	runCommand("go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/panedb")
+	// With an empty cache, over a dozen of these builds run at once. At normal priority they starve the nodes' workers, which have a low one.
+	runCommand("nice", "-n", "19", "go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/panedb")
 	return path
 }
 
