@@ -57,7 +57,7 @@ func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) 
 		output := s.requireCommand(restored, "restore", directory)
 		require.Equal(t, partitionCount == 2, strings.Contains(output, "Installed"))
 		// The source gets its first watermark after 5 s. That can be a round of samples behind in the last backup.
-		if isWatermarkBehind && strings.Contains(output, "POST /api/v1/admin/watermark?time=") {
+		if isWatermarkBehind && strings.Contains(output, hiddenSamplesCall) {
 			harness.AdvanceWatermark(t, restored, s.end)
 		}
 		require.Equal(t, expected, s.readAnswers(restored, "anonymous"))

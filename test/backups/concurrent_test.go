@@ -17,6 +17,7 @@ import (
 	"panedb/internal/ingest/jsonlines"
 	"panedb/internal/localcluster"
 	"panedb/internal/syncutil"
+	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
@@ -138,8 +139,12 @@ func TestBackupsUnderWritesHoldTheAcknowledgedSamples(t *testing.T) {
 	for index, id := range s.listBackups(source, s3Target) {
 		for _, options["partitions"] = range []int{6, 2} {
 			target := s.startCluster(1, options)
-			s.requireCommand(target, "restore", s3Target, "--backup", id)
+			output := s.requireCommand(target, "restore", s3Target, "--backup", id)
 			lastTime := s.end + (writeCounts[index]-1)*interval
+			// The timestamps run up to 200 times as fast as the clock, so a short wait leaves the source's watermark far behind them.
+			if strings.Contains(output, hiddenSamplesCall) {
+				harness.AdvanceWatermark(t, target, lastTime+topology.PaneWidth-1)
+			}
 			var sampleCount int
 			form := url.Values{"match[]": {"load"}, "end": {harness.FormatTime(lastTime)}, "min_watermark": {harness.FormatTime(lastTime)}}
 			require.NoError(t, jsonlines.Decode(strings.NewReader(s.send(http.MethodGet, target.URLs()[0]+"/api/v1/export?"+form.Encode(), "", "anonymous").Body), func(int64) error { return nil }, func(series promql.Series) error {

@@ -34,6 +34,8 @@ const (
 	minute   = int64(60_000)
 	hour     = 60 * minute
 	s3Target = "s3://" + buckettest.BucketName + "/cluster one"
+	// hiddenSamplesCall is in the output of a restore that leaves the watermark before the backup's last sample.
+	hiddenSamplesCall = "POST /api/v1/admin/watermark?time="
 )
 
 // site starts the processes of one test. All of them have the AWS_* variables of its S3 server.
