@@ -331,10 +331,14 @@ func (c *testCluster) waitForCheckpoint(group GroupID, ids ...topology.NodeID) {
 	for _, id := range ids {
 		expectedCount := len(c.readCommands(id, group))
 		c.waitUntil("the checkpoint is durable", func() bool {
-			directory, probe := &c.getHost(id).getGroup(group).directory, &testNode{}
+			host := c.getHost(id)
+			directory, probe := &host.getGroup(group).directory, &testNode{}
 			current := directory.getDescriptor()
 			_, err := probe.openMachine(group, directory.getStatePath(current.generation), current.manifest)
-			return err == nil && len(probe.getCommands(group)) >= expectedCount
+			// Until the host has recorded the end of this checkpoint, it ignores a request for another.
+			var isRunning bool
+			host.update(func() { isRunning = host.getGroup(group).checkpoint.isRunning })
+			return err == nil && len(probe.getCommands(group)) >= expectedCount && !isRunning
 		})
 	}
 }
