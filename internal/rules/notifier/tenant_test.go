@@ -16,6 +16,7 @@ func TestChangedPasswordAppliesToTheNextRequest(t *testing.T) {
 	target := f.alertmanagers[0]
 	for index, password := range []string{"first", "second"} {
 		f.config.AlertmanagerURLs = []string{strings.Replace(target.URL, "://", "://user:"+password+"@", 1)}
+		f.Dispatch() // It reads the URLs. A lane that is still busy takes the next alert without waiting for the call below.
 		f.rules[0].toggleAlert(password, 15*int64(index))
 		f.seconds.Store(15 * int64(index))
 		f.Dispatch()
