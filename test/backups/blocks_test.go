@@ -29,7 +29,11 @@ func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) 
 		uploadedBytes, ids := s.parseTransferredBytes(s.requireCommand(source, "backup", directory)), s.listBackups(source, directory)
 		manifest, err := (&repository.Repository{Bucket: target}).ReadManifest(t.Context(), ids[len(ids)-1])
 		require.NoError(t, err)
-		isWatermarkBehind = manifest.Watermark != 0 && manifest.Watermark < s.end-topology.MaxLateness/2
+		isBehind := func(watermark int64) bool { return watermark != 0 && watermark < s.end-topology.MaxLateness/2 }
+		// A checkpoint can be later than the manifest's epoch, and so have the first watermark.
+		isWatermarkBehind = isBehind(manifest.Watermark) || slices.ContainsFunc(manifest.Partitions, func(saved repository.Partition) bool {
+			return isBehind(saved.LastBarrier.Watermark)
+		})
 		isBlock := func(isOld bool) func(repository.File) bool {
 			return func(file repository.File) bool {
 				return strings.HasSuffix(file.Name, ".block") && isUploaded[file.ListChunks()[0].GetKey()] == isOld
