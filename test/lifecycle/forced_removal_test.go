@@ -5,34 +5,18 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/coordinator"
-	"panedb/internal/node"
 	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
-// The watermark follows the clock once the silent sender is overdue, about 6 s after the recovery. A slow run can miss the
-// refusals before that. It must still show no lower watermark, and a further run must then show them.
+// Node 1 is down while the others move the watermark, and is then the only survivor. The sender still has its backlog.
 func TestNoAnswerCoversLessAfterTheForcedRecoveryOfAStaleSurvivor(t *testing.T) {
 	t.Parallel()
-	const maxRunCount = 4
-	for range maxRunCount {
-		if verifyRecoveryOfStaleSurvivor(t) {
-			return
-		}
-	}
-	t.Fatalf("the watermark was current right after each of %d recoveries, expected it to wait for the sender's backlog", maxRunCount)
-}
-
-// verifyRecoveryOfStaleSurvivor keeps node 1 down while the others move the watermark, and then makes it the only survivor. The sender
-// still has its backlog. isRefused reports that the queries and the status all preceded the watermark's return to the clock.
-func verifyRecoveryOfStaleSurvivor(t *testing.T) (isRefused bool) {
 	cluster := harness.StartCluster(t, 3, map[string]any{"partitions": 1})
 	survivor, start := cluster.Nodes[0], time.Now().UnixMilli()
 	var scrapes []string
@@ -61,8 +45,6 @@ func verifyRecoveryOfStaleSurvivor(t *testing.T) (isRefused bool) {
 	cluster.Nodes[1].Kill()
 	cluster.Nodes[2].Kill()
 	require.NoError(t, survivor.Start())
-	bound := time.Now().UnixMilli() / topology.PaneWidth * topology.PaneWidth
-	require.GreaterOrEqual(t, bound, earlier)
 	harness.WaitUntil(t, func() error {
 		reply, err := harness.Send(http.MethodPost, survivor.URL+"/api/v1/admin/nodes/force_remove?node=2&node=3&confirm=true", "", "Authorization", "Bearer "+cluster.AdminToken)
 		if err == nil && reply.Status != http.StatusOK {
@@ -71,33 +53,20 @@ func verifyRecoveryOfStaleSurvivor(t *testing.T) (isRefused bool) {
 		return err
 	})
 	harness.WaitReady(t, survivor)
-	isRefused = true
 	for _, parameter := range []string{"", "&min_watermark=1"} {
 		reply, err := harness.Send(http.MethodGet, survivor.URL+"/api/v1/query?query=up&timeout=1s"+parameter, "")
 		require.NoError(t, err)
-		if reply.Status != http.StatusServiceUnavailable {
-			watermark, err := strconv.ParseInt(reply.Header.Get("X-Panedb-Watermark"), 10, 64)
-			require.NoError(t, err, reply.Body)
-			require.GreaterOrEqual(t, watermark, bound, "the watermark of a reply with status %d", reply.Status)
-			isRefused = false
-		}
+		require.Equal(t, http.StatusServiceUnavailable, reply.Status, "watermark %s after %d", reply.Header.Get("X-Panedb-Watermark"), earlier)
 	}
-	harness.WaitUntil(t, func() error {
-		var status coordinator.Status
-		harness.GetData(t, survivor.URL, node.StatusPath, nil, &status)
-		if status.Watermark >= bound {
-			isRefused = false
-			return nil
-		}
-		require.False(t, status.AnswersQueries)
-		if !strings.Contains(fmt.Sprint(status.Problems), "may have answered") {
-			return fmt.Errorf("the problems %q do not name the wait for the watermark", status.Problems)
-		}
-		return nil
-	})
+	var status struct {
+		AnswersQueries bool
+		Problems       []string
+	}
+	harness.GetData(t, survivor.URL, "/api/v1/status/cluster", nil, &status)
+	require.False(t, status.AnswersQueries)
+	require.Contains(t, fmt.Sprint(status.Problems), "may have answered")
 	for _, scrape := range scrapes {
 		harness.Import(t, survivor.URL, scrape)
 	}
 	scrapeUntil(survivor.URL, earlier, earlier)
-	return isRefused
 }
