@@ -28,7 +28,21 @@ func ReturnsASample(function *parser.Function) bool {
 	return slices.Contains([]string{"first_over_time", "last_over_time", "min_over_time", "max_over_time"}, function.Name)
 }
 
-// listCounterInputs omits selectors from which another window function computes a value first.
+// PassesValues reports whether the values of operand, and not only its labels and times, can reach the result of parent.
+func PassesValues(parent, operand parser.Node) bool {
+	switch parent := parent.(type) {
+	case *parser.Call:
+		return parent.Func.Name != "absent" && parent.Func.Name != "timestamp"
+	case *parser.AggregateExpr:
+		return operand == parent.Expr && parent.Op != parser.COUNT && parent.Op != parser.COUNT_VALUES && parent.Op != parser.GROUP
+	case *parser.BinaryExpr:
+		isFilter := parent.Op == parser.LAND || parent.Op == parser.LUNLESS || parent.Op.IsComparisonOperator()
+		return !parent.ReturnBool && (operand == parent.LHS || !isFilter || parent.LHS.Type() != parser.ValueTypeVector)
+	}
+	return true
+}
+
+// listCounterInputs omits selectors whose values do not reach the function, or only through another one that computes a value from a window.
 func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 	parser.Inspect(root, func(node parser.Node, path []parser.Node) error {
 		selector, isSelector := node.(*parser.VectorSelector)
@@ -42,6 +56,10 @@ func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 		}
 		isWindow, hasOwnTime := false, selector.Timestamp != nil || selector.StartOrEnd != 0
 		for _, parent := range slices.Backward(path) {
+			if input.Function == "" && !PassesValues(parent, node) {
+				return nil
+			}
+			node = parent
 			switch parent := parent.(type) {
 			case *parser.MatrixSelector:
 				isWindow, input.HasLookbackDelta = true, selector.Anchored || selector.Smoothed

@@ -68,6 +68,8 @@ func TestRateIsRefusedExactlyIfItReadsADelta(t *testing.T) {
 		`rate(orders[1m] anchored)`: true, `rate(orders[1m] smoothed)`: true, `rate(orders[1m] anchored offset 3m)`: false,
 		`rate(orders[1m] smoothed offset 3m)`: true, `rate(orders[1m] smoothed offset 8m)`: false, `rate((orders smoothed)[1m:15s] offset 3m)`: true,
 		`rate(abs(last_over_time(orders[2m]))[1m:15s])`: true, `rate(last_over_time(orders[30s])[1m:15s])`: false, `rate(sum_over_time(orders[1h])[1m:15s])`: false,
+		`rate((orders{instance="a"} and on (job) max_over_time(orders[5m]) > 0)[2m:20s])`: false, `rate((1 < orders)[2m:20s])`: true,
+		`rate(count(last_over_time(orders[5m]))[2m:20s])`: false, `rate(timestamp(orders)[2m:20s])`: false, `count(rate(orders[5m]) > bool 0)`: true,
 		`max_over_time(rate(orders[5m] @ start())[1m:10s] offset 1h)`: true, `max_over_time(rate(orders[5m:15s] @ end())[1m:10s] offset 1h)`: true,
 	} {
 		if _, err := engine.Instant(t.Context(), query.Request{Query: text}); isRefused {

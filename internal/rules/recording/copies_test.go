@@ -77,6 +77,7 @@ func checkRecordedCopies(t *testing.T, writeDelta deltaWriter) {
   {record: copy, expr: sum by (job) (requests)}, {record: scaled, expr: copy * 8}, {record: renamed, expr: requests, labels: {job: other}},
   {record: counted, expr: count(requests)}, {record: filtered, expr: load and on () requests}, {record: summed, expr: 'sum_over_time(requests[1d])'},
   {record: latest, expr: 'last_over_time(requests[10m])'}, {record: largest, expr: 'max_over_time(sum(requests)[1m:15s])'},
+  {record: shifted, expr: 'requests offset (1h+1h)'}, {record: fixed, expr: 'requests @ 1'},
   {record: accumulated, expr: (sum(accumulated) or vector(0)) + sum(requests)}]}]`))
 	for step := range int64(4) {
 		writeDelta(node, "requests", "a", "shop", startTime+step*pane)
@@ -85,7 +86,7 @@ func checkRecordedCopies(t *testing.T, writeDelta deltaWriter) {
 	for text, isRefused := range map[string]bool{
 		`rate(copy[1m])`: true, `increase(scaled{job="shop"}[2h])`: true, `rate(renamed{job="other"}[1m])`: true, `rate(latest[1m])`: true, `rate(largest[1m])`: true,
 		`rate(copy{job="other"}[1m])`: false, `rate(copy[1m] offset 2m)`: false, `sum_over_time(copy[1m])`: false,
-		`rate(counted[2h])`: false, `rate(filtered[1m])`: false, `rate(summed[1m])`: false, `rate(accumulated[1m])`: false,
+		`rate(shifted[1m])`: false, `rate(fixed[1m])`: false, `rate(counted[2h])`: false, `rate(filtered[1m])`: false, `rate(summed[1m])`: false, `rate(accumulated[1m])`: false,
 	} {
 		if _, err := node.Queries.Instant(t.Context(), query.Request{Query: text}); isRefused {
 			require.ErrorIs(t, err, query.ErrDeltaCounter, text)

@@ -1,8 +1,6 @@
 package rewrite
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -10,13 +8,11 @@ import (
 	"panedb/internal/topology"
 )
 
-// valueIgnoringFunctions have results that do not depend on the values of their argument.
-var valueIgnoringFunctions = []string{"absent", "timestamp"}
-
-// ValueSelector gives a step the value of a sample that is MinAge to MaxAge milliseconds older.
+// ValueSelector gives a step the value of a sample that is MinAge to MaxAge milliseconds older than FixedTime or, if that is nil, the step.
 type ValueSelector struct {
 	Matchers       []*labels.Matcher
 	MinAge, MaxAge int64
+	FixedTime      *int64
 }
 
 // ListValueSelectors returns the selectors whose values can reach the recorded series that pass matchers.
@@ -55,34 +51,21 @@ func removeRowSelections(expression parser.Expr) parser.Expr {
 //	expression: sum(a) * b + count(c) + rate(d[5m]) and e
 //	result:     a, b
 func listValueSelectors(expression parser.Node) (selectors []ValueSelector) {
-	operands := parser.Children(expression)
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		offset := node.OriginalOffset.Milliseconds()
-		return []ValueSelector{{node.LabelMatchers, offset, offset + topology.LookbackDelta}}
+		offset := compiler.ResolveInstantOffset(node.OriginalOffsetExpr, node.OriginalOffset).Milliseconds()
+		return []ValueSelector{{node.LabelMatchers, offset, offset + topology.LookbackDelta, node.Timestamp}}
 	case *parser.MatrixSelector, *parser.SubqueryExpr:
 		return nil
 	case *parser.Call:
-		if slices.Contains(valueIgnoringFunctions, node.Func.Name) {
-			return nil
-		} else if compiler.ReturnsASample(node.Func) {
+		if compiler.ReturnsASample(node.Func) {
 			return listWindowSelectors(node.Args[0])
 		}
-	case *parser.AggregateExpr:
-		if node.Op == parser.COUNT || node.Op == parser.COUNT_VALUES || node.Op == parser.GROUP {
-			return nil
-		}
-		operands = []parser.Node{node.Expr}
-	case *parser.BinaryExpr:
-		isFilter := node.Op == parser.LAND || node.Op == parser.LUNLESS || node.Op.IsComparisonOperator()
-		if node.ReturnBool {
-			return nil
-		} else if isFilter && node.LHS.Type() == parser.ValueTypeVector {
-			operands = []parser.Node{node.LHS}
-		}
 	}
-	for _, operand := range operands {
-		selectors = append(selectors, listValueSelectors(operand)...)
+	for _, operand := range parser.Children(expression) {
+		if compiler.PassesValues(expression, operand) {
+			selectors = append(selectors, listValueSelectors(operand)...)
+		}
 	}
 	return selectors
 }
@@ -97,8 +80,10 @@ func listWindowSelectors(window parser.Expr) (selectors []ValueSelector) {
 		offset := compiler.ResolveInstantOffset(node.OriginalOffsetExpr, node.OriginalOffset).Milliseconds()
 		selectors = listValueSelectors(node.Expr)
 		for index := range selectors {
-			selectors[index].MinAge += offset
-			selectors[index].MaxAge += offset + compiler.ResolveInstantOffset(node.RangeExpr, node.Range).Milliseconds()
+			if selector := &selectors[index]; selector.FixedTime == nil {
+				selector.MinAge, selector.FixedTime = selector.MinAge+offset, node.Timestamp
+				selector.MaxAge += offset + compiler.ResolveInstantOffset(node.RangeExpr, node.Range).Milliseconds()
+			}
 		}
 	}
 	return selectors

@@ -38,6 +38,10 @@ func (s *Set) ListCopies(read query.CopiedSelector) (copied []CopiedSelector) {
 				continue
 			}
 			for _, selector := range member.Recorded.ListValueSelectors(read.Matchers) {
+				first, last := first, last
+				if selector.FixedTime != nil {
+					first, last = *selector.FixedTime, *selector.FixedTime
+				}
 				source := query.CopiedSelector{Matchers: selector.Matchers, MinTime: first - selector.MaxAge, MaxTime: last - selector.MinAge}
 				visit(CopiedSelector{source, read.minAge + selector.MinAge, read.maxAge + selector.MaxAge}, append(readers, member))
 			}
