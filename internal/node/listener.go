@@ -190,7 +190,7 @@ func (n *Node) checkReady() error {
 	if n.isStopping.Load() {
 		return errStopping
 	}
-	return cmp.Or(n.coordinator.Ready(), n.handover.Ready(), n.tenants.Ready())
+	return cmp.Or(n.coordinator.Ready(), n.handover.Ready(), n.tenants.Ready(), n.rules.Ready())
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {

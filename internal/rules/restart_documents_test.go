@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -112,6 +113,19 @@ func TestRestartPublishesFilesThatChangedDuringTheFirstStart(t *testing.T) {
 	require.Equal(t, "first", node.GetRuleSet().CurrentRules[0].Query)
 	startNodeWith(f, directory, f.Path)
 	require.Equal(t, "second", node.GetRuleSet().CurrentRules[0].Query)
+}
+
+func TestNodeWithRuleFilesIsReadyOnlyOnceTheClusterHasRules(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("first"))
+	newLoader := func(patterns ...string) *ruleset.Loader {
+		directory := t.TempDir()
+		return ruleset.NewLoader(ruleset.NewStore(getMember(f, directory), slog.New(slog.DiscardHandler)), ruleset.LoaderConfig{Patterns: patterns, Directory: directory})
+	}
+	waiting := newLoader(f.Path)
+	require.ErrorContains(t, waiting.Ready(), "--rules")
+	require.NoError(t, newLoader().Ready())
+	require.NoError(t, startNode(f).Loader.Ready())
+	require.NoError(t, waiting.Ready(), "another node has published its files")
 }
 
 func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {

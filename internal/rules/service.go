@@ -133,6 +133,9 @@ func (s *Service) publishAtStart(ctx context.Context) {
 	}
 }
 
+// Ready is ruleset.Loader.Ready.
+func (s *Service) Ready() error { return s.loader.Ready() }
+
 // Reload makes this node's rule files the rule set of the cluster. After an error the running rules stay.
 func (s *Service) Reload(ctx context.Context) error { return s.loader.Reload(ctx) }
 

@@ -36,6 +36,29 @@ func TestOnlyTheRefusedAlertOfARequestIsCounted(t *testing.T) {
 	}
 }
 
+func TestRefusedAlertHoldsNoOtherBehindAProxyThatClosesGets(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	target := f.alertmanagers[0]
+	target.getStatus = func(alerts []PostableAlert) int {
+		if slices.ContainsFunc(alerts, func(alert PostableAlert) bool { return alert.Labels.Get("instance") == "a" }) {
+			return http.StatusBadRequest
+		}
+		return http.StatusOK
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			panic(http.ErrAbortHandler)
+		}
+		target.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	target.URL, f.config.AlertmanagerURLs = proxy.URL, []string{proxy.URL}
+	f.rules[0].toggleAlert("a", 0)
+	f.rules[0].toggleAlert("b", 0)
+	require.Equal(t, []string{"b 0.."}, f.dispatchAt(0))
+	require.Equal(t, 1, f.countOutcome("refused"))
+}
+
 // A server with TLS answers every plain request with status 400.
 func TestStatus400ForEveryRequestDropsNoAlert(t *testing.T) {
 	f := newFixture(t, 1, "High")

@@ -90,7 +90,7 @@ func (s *sender) sendBatch(ctx context.Context, batch []notification) error {
 	if len(posted) == 1 && mayBeTooLarge(status) {
 		posted, status, err = s.postAlerts(ctx, posted, shortAnnotationBytes)
 	}
-	isRefused := status == http.StatusBadRequest && (len(posted) > 1 || s.acceptsOtherRequests(ctx)) || mayBeTooLarge(status)
+	isRefused := status == http.StatusBadRequest && (len(posted) > 1 || !s.refusesEveryRequest(ctx)) || mayBeTooLarge(status)
 	if len(posted) == 0 || ctx.Err() != nil {
 		return nil
 	}
@@ -116,18 +116,18 @@ func (s *sender) sendBatch(ctx context.Context, batch []notification) error {
 	return nil
 }
 
-// acceptsOtherRequests reports that a request without alerts gets another status than 400. A server that
+// refusesEveryRequest reports that a request without alerts gets status 400 too. A server that
 // expects TLS, or a proxy that rejects a header, answers every request with 400, which says nothing of an alert.
-func (s *sender) acceptsOtherRequests(ctx context.Context) bool {
+func (s *sender) refusesEveryRequest(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := s.sendRequest(ctx, http.MethodGet, s.endpoint.Load().ResolveReference(&url.URL{Path: "status"}), nil)
 	if err != nil {
-		return false
+		return false // A proxy may pass only POST.
 	}
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxStatusBytes)) // This only keeps the connection reusable.
-	return response.StatusCode != http.StatusBadRequest
+	return response.StatusCode == http.StatusBadRequest
 }
 
 func (s *sender) logError(message string, attributes ...any) {

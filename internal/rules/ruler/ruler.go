@@ -218,6 +218,9 @@ func getTenant(ctx context.Context) tenant.ID {
 	return cmp.Or(tenant.FromContext(ctx), tenant.Anonymous)
 }
 
+// Ready is rules.Service.Ready for the rule files, which are those of tenant.Anonymous.
+func (r *Ruler) Ready() error { return r.anonymous.Ready() }
+
 // Reload makes this node's rule files those of tenant.Anonymous. After an error the running rules stay.
 func (r *Ruler) Reload(ctx context.Context) error { return r.anonymous.Reload(ctx) }
 

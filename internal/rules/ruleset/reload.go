@@ -45,6 +45,8 @@ type Loader struct {
 	// startDefinitions are the rules of this node's files when it started, unless those had startErr.
 	startDefinitions []Definition
 	startErr         error
+	// hasTriedStart is set once the first attempt to publish startDefinitions has ended.
+	hasTriedStart atomic.Bool
 
 	// reloadMutex serializes the loads of this node, and guards hasLoaded.
 	reloadMutex sync.Mutex

@@ -2,6 +2,7 @@ package ruleset
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"time"
 
@@ -34,6 +35,15 @@ func (l *Loader) PublishAtStart(ctx context.Context) error {
 		l.store.logger.Warn("No file matches --rules, so the cluster's rule set stays", "patterns", listUnmatchedPatterns(l.config.Patterns))
 	default:
 		l.publishChangedFiles(ctx, published)
+	}
+	return nil
+}
+
+// Ready returns an error while this node is about to publish the cluster's first rule set. Until then a query
+// of a recorded name is empty, and a rule would start after the samples that arrive meanwhile.
+func (l *Loader) Ready() error {
+	if len(l.startDefinitions) > 0 && !l.hasTriedStart.Load() && l.store.GetRuleSet().Digest == "" {
+		return errors.New("the cluster has not loaded --rules yet")
 	}
 	return nil
 }
@@ -77,6 +87,7 @@ func (l *Loader) publishChangedFiles(ctx context.Context, published topology.Pub
 			}
 			err = l.publish(ctx, &loaded, getReplacement)
 		}
+		l.hasTriedStart.Store(true)
 		if err != nil && ctx.Err() == nil {
 			l.store.logger.Warn("Publishing the rules failed; retrying", "err", err)
 		}
