@@ -39,6 +39,9 @@ func (s *Service) planImport(ctx context.Context) (recording.ImportPlan, error) 
 				"in its --backup-target; an import can start after that wait, which lasts 100 s from the first write or the last fault")
 		}
 	}
+	if err := s.config.Rules.BeginTenantHistory(ctx); err != nil {
+		return recording.ImportPlan{}, err
+	}
 	return s.config.Rules.PlanImport(ctx)
 }
 

@@ -101,6 +101,7 @@ type Rules interface {
 	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
 	OpenBackup(context.Context) (topology.Published, map[tenant.ID]recording.BackupState, error)
+	BeginTenantHistory(context.Context) error
 	PlanImport(context.Context) (recording.ImportPlan, error)
 	BeginRestore(context.Context, recording.Restore) (isAdopted bool, err error)
 	RestoreDeletion(context.Context, recording.Deletion) error

@@ -156,6 +156,28 @@ func (s *Service) SkipOtherHistory(ctx context.Context, restoredEnd int64) error
 	})
 }
 
+// BeginTenantHistory precedes the PlanImport of an import, in a cluster that began with an import or a restore. A tenant that had no rules then has
+// no start. It gets one now if it has no samples, and no sender has made the watermark current, so that its rules skip its history too.
+func (s *Service) BeginTenantHistory(ctx context.Context) error {
+	canBegin := func(published topology.Published) bool {
+		return s.start.getValue().AlertSince == 0 && published.Producers == 0 && published.Watermark != 0 && published.Watermark < s.getNow()-ruleset.InitialHistory
+	}
+	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
+	if err != nil || !canBegin(published) {
+		return err
+	} else if published, err = s.Config.Cluster.SyncDocuments(ctx); err != nil || !canBegin(published) {
+		return err
+	} else if hasSamples, err := s.hasClientSamples(ctx, published, s.GetRuleSet(), ruleset.TimeRange{After: ruleset.MinTime, Through: published.Watermark}); err != nil || hasSamples {
+		return err
+	}
+	return s.start.updateValue(ctx, func(start *ruleset.StartDocument) error {
+		if start.AlertSince == 0 {
+			start.RecordingSince, start.AlertSince = published.Watermark-ruleset.InitialHistory, s.getNow()
+		}
+		return nil
+	})
+}
+
 // updateStart does nothing in a cluster that did not begin with an import or a restore.
 func (s *Service) updateStart(ctx context.Context, change func(topology.Published, *ruleset.StartDocument) error) error {
 	s.startMutex.Lock()

@@ -63,6 +63,14 @@ func (r *Ruler) PlanImport(ctx context.Context) (recording.ImportPlan, error) {
 	return r.getService(ctx).PlanImport(ctx)
 }
 
+// BeginTenantHistory is recording.Service.BeginTenantHistory, if the cluster began with an import or a restore.
+func (r *Ruler) BeginTenantHistory(ctx context.Context) error {
+	if r.anonymous.GetRuleSet().Start.AlertSince == 0 { // tenant.Anonymous always runs, so skipOtherHistory has reached it.
+		return nil
+	}
+	return r.getService(ctx).BeginTenantHistory(ctx)
+}
+
 // SkipHistory is recording.Service.SkipHistory.
 func (r *Ruler) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
 	if err := r.getService(ctx).SkipHistory(ctx, historyEnd, newestTime); err != nil {
