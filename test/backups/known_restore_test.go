@@ -3,6 +3,7 @@ package backups
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
@@ -116,4 +117,23 @@ func TestRestoreIntoOtherPartitionsReplaysSamples(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		require.Equal(t, expectsPages, hasPages.Load(), "%d partitions", partitionCount)
 	}
+}
+
+// A deletion is pending at the backup, and a sender precedes the restore. The correct point keeps the deleted share, and is 2.
+func TestOwnRuleOfAReplacementDropsTheShareOfARestoredDeletion(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{writeTotalRule(t)}}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeText(source, "anonymous", formatScrapes(`load{host="kept"}`, s.end-5*minute, s.end+1)+formatScrapes(`load{host="deleted"}`, s.end-5*minute, s.end+1))
+	s.queryTenant(source, "anonymous", "total", s.end)
+	address := source.URLs()[0] + "/api/v1/admin/tsdb/delete_series?" + url.Values{"match[]": {`load{host="deleted"}`}}.Encode()
+	reply, err := harness.Send(http.MethodPost, address, "", "Authorization", "Bearer "+source.AdminToken, tenant.Header, resolveTenant("anonymous"))
+	require.NoError(t, err)
+	require.Contains(t, reply.Body, "deletions-pending")
+	require.Equal(t, 2.0, harness.Query(t, source.URLs()[0], "sum(total)", s.end)["{}"])
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", formatScrapes(`load{host="kept"}`, s.end+minute/4, s.end+minute))
+	s.queryTenant(target, "anonymous", "load", s.end+minute/2)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, 1.0, harness.Query(t, target.URLs()[0], "sum(total)", s.end)["{}"])
 }

@@ -33,3 +33,20 @@ func TestRulesOfASecondTenantSkipItsImportedHistory(t *testing.T) {
 	harness.AdvanceWatermark(t, cluster, s.end+5*minute)
 	require.Contains(t, s.queryTenant(cluster, "green", `count_over_time(total{region=""}[5m])`, s.end+5*minute), `"20"`, "the rule continues for a sender")
 }
+
+// This is an expected failure. The rule of green is to compute its last steps again, but skips them after a jump of over a day. The correct count is 61.
+func TestSecondTenantOfADayOldBackupLosesItsNewestPoints(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, end := s.startCluster(1, map[string]any{"partitions": 2}), s.end-30*hour
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", totalGroup, "green")
+	for _, tenantName := range []string{"green", "blue"} {
+		s.writeText(source, tenantName, formatScrapes("load", end-15*minute, end+1))
+	}
+	s.queryTenant(source, "green", "total", end)
+	target := s.restoreGreenAfterBlue(source)
+	require.Contains(t, s.queryTenant(target, "green", "count_over_time(total[1h])", end), `"61"`)
+	harness.AdvanceWatermark(t, target, s.end)
+	s.queryTenant(target, "green", "load", s.end)
+	require.Contains(t, s.queryTenant(target, "green", "count_over_time(total[1h]) < bool 61", end), `"1"]`)
+}
