@@ -91,7 +91,9 @@ func (s *Service) limitImportEnd(ctx context.Context, newestTime int64) (int64, 
 	}
 	published, err := s.config.Coordinator.SyncDocuments(ctx)
 	senders, isAwaited := s.readRestoredSenders()
-	if err != nil || !isAwaited || published.Watermark > s.getSenderLimit(senders, published) {
+	// Before its restore, only samples of its producers show that the cluster does not just share the target of the backup.
+	isUnrelated := senders.IsPresumed && len(senders.ImportedTimes) == 0
+	if err != nil || !isAwaited || isUnrelated || published.Watermark > s.getSenderLimit(senders, published) {
 		return newestTime, err
 	}
 	filledTime := int64(math.MaxInt64)

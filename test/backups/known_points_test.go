@@ -33,8 +33,8 @@ func TestLateSampleMissesThePointsOfATenantThatIsRestoredSecond(t *testing.T) {
 	}
 	s, options := newSite(t), map[string]any{"partitions": 2, "rules": []string{harness.WriteFile(t, "rules.yaml", "groups: ["+hostCountGroup+"]")}}
 	source, target := s.startCluster(1, options), s.startCluster(1, options)
-	s.writeText(source, "blue", formatScrapes("other", s.end-minute, s.end+1))
 	s.writeBeforeDelayedHost(source, "anonymous", s.end)
+	s.writeText(source, "blue", formatScrapes("other", s.end-minute, s.end+1))
 	s.requireCommand(source, "backup", s3Target)
 	for _, tenantName := range []string{"blue", "anonymous"} {
 		s.requireCommand(target, "restore", s3Target, "--tenant", tenantName)

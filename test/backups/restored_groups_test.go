@@ -34,7 +34,7 @@ func TestRestoredGroupKeepsTheStaleMarkersOfItsFirstStep(t *testing.T) {
 		fmt.Fprintf(&text, "load{pod=\"%d\"} 1 %d\nload{pod=\"%d\"} 0 %d\n", step, timestamp, step-1, timestamp)
 	}
 	s.writeText(source, "green", text.String())
-	s.writeText(source, "blue", formatScrapes("load", s.end-5*minute, s.end+1))
+	s.writeText(source, "blue", formatScrapes("load", s.end-2*minute, s.end+1))
 	const expression = "sum_over_time(count(busy)[15m:15s])"
 	require.Contains(t, s.queryTenant(source, "green", expression, s.end), `"60"`)
 	require.Contains(t, s.queryTenant(s.restoreGreenAfterBlue(source), "green", expression, s.end), `"60"`)
@@ -50,9 +50,8 @@ func TestRestoredGroupKeepsThePointsBeforeItsLastEdit(t *testing.T) {
 		end        int64
 	}{{"sum by (job) (load)", s.end - 2*minute}, {"100 * sum(load)", s.end}} {
 		s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: g, rules: [{record: total, expr: '"+version.expression+"'}]}", "green")
-		for _, tenantName := range []string{"green", "blue"} {
-			s.writeText(source, tenantName, formatScrapes(`load{job="a"}`, start, version.end+1))
-		}
+		s.writeText(source, "green", formatScrapes(`load{job="a"}`, start, version.end+1))
+		s.writeText(source, "blue", formatScrapes("load", version.end-2*minute, version.end+1))
 		s.queryTenant(source, "green", "total", version.end)
 		start = version.end
 	}
@@ -80,4 +79,38 @@ func TestBacklogBeforeARestoreCorrectsThePointsOfARestoredGroup(t *testing.T) {
 	require.Equal(t, 66.0, harness.Query(t, target.URLs()[0], expression, end)["{}"])
 	s.waitUntilStored(target, s.end)
 	require.Equal(t, 66.0, harness.Query(t, target.URLs()[0], expression, end)["{}"])
+}
+
+// The source has moved the rule to another group 2 minutes before the backup.
+func TestLateSamplesCorrectThePointsOfARestoredGroupBeforeItsRenaming(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/old", totalGroup, "green")
+	s.writeText(source, "green", formatScrapes("load", s.end-5*minute, s.end-2*minute+1))
+	s.queryTenant(source, "green", "total", s.end-2*minute)
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/new", totalGroup, "green")
+	s.sendAsAdmin(source, http.MethodDelete, rulerPath+"/old", "", "green")
+	for _, tenantName := range []string{"green", "blue"} {
+		s.writeText(source, tenantName, formatScrapes("load", s.end-2*minute, s.end+1))
+	}
+	s.queryTenant(source, "green", "total", s.end)
+	target := s.restoreGreenAfterBlue(source)
+	s.writeText(target, "green", formatScrapes(`load{host="delayed"}`, s.end-3*minute, s.end+1))
+	require.Contains(t, s.queryTenant(target, "green", "min_over_time(total[3m])", s.end), `"2"`)
+}
+
+// The target has a backlog from before the backup, but the oldest inputs of its points have expired.
+func TestRestoredGroupKeepsThePointsWhoseInputsHaveExpired(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2, "retention": "2h"}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end-55*minute
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: g, rules: [{record: total, expr: 'sum(count_over_time(load[105m]))'}]}", "green")
+	s.writeText(source, "green", formatScrapes("load", end-110*minute, end+1))
+	require.Contains(t, s.queryTenant(source, "green", "total", end), `"420"`)
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "green", formatScrapes("other", end-5*minute, s.end+1))
+	s.queryTenant(target, "green", "other", s.end)
+	require.Contains(t, s.requireFailure(target, "restore", s3Target), "restore-samples-refused")
+	require.Contains(t, s.queryTenant(target, "green", "total", end), `"420"`)
 }

@@ -40,9 +40,8 @@ func TestSecondTenantOfADayOldBackupLosesItsNewestPoints(t *testing.T) {
 	s := newSite(t)
 	source, end := s.startCluster(1, map[string]any{"partitions": 2}), s.end-30*hour
 	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", totalGroup, "green")
-	for _, tenantName := range []string{"green", "blue"} {
-		s.writeText(source, tenantName, formatScrapes("load", end-15*minute, end+1))
-	}
+	s.writeText(source, "green", formatScrapes("load", end-15*minute, end+1))
+	s.writeText(source, "blue", formatScrapes("load", end-2*minute, end+1))
 	s.queryTenant(source, "green", "total", end)
 	target := s.restoreGreenAfterBlue(source)
 	require.Contains(t, s.queryTenant(target, "green", "count_over_time(total[1h])", end), `"61"`)

@@ -185,7 +185,23 @@ func (s *Service) DescribeRestoredHistory(ctx context.Context, restore Restore) 
 	if err == nil && len(history.Names) > 0 && restore.HistoryEnd != 0 && times.After < times.Through {
 		history.HasLateSamples, err = s.hasClientSamples(ctx, published, s.GetRuleSet(), times)
 	}
+	if err == nil && history.HasLateSamples {
+		history.HasLateSamples, err = s.canKeepInputs(ctx, published, restore.Source.RecordingRules, times.After)
+	}
 	return history, err
+}
+
+// canKeepInputs reports whether the inputs of the steps of rules after a time are at least ruleset.MaxBacklog from their expiry.
+func (s *Service) canKeepInputs(ctx context.Context, published topology.Published, rules ruleset.RecordingRules, after int64) (bool, error) {
+	set, err := ruleset.NewSet(ruleset.Document{Rules: rules.Definitions, OffsetsSince: rules.OffsetsSince})
+	if err != nil {
+		return false, err
+	}
+	stored, err := s.getHistory(ctx, published)
+	if err != nil {
+		return false, err
+	}
+	return !slices.ContainsFunc(set.AllRules, func(member *ruleset.Rule) bool { return after-member.GetMaxInputAge()-ruleset.MaxBacklog < stored.minTime }), nil
 }
 
 // ReserveRestore holds the rules for a restore of any samples so far, until its BeginRestore describes them.

@@ -2,6 +2,7 @@ package ruleset
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -37,7 +38,7 @@ type RestoredHistory struct {
 	End int64
 	// With HasDeletions, the cluster would compute others, since it lacks the samples of the backup's pending deletions.
 	HasDeletions bool
-	// HasLateSamples reports that the cluster has samples at the backup's unstored steps, which its points may lack.
+	// HasLateSamples reports that the cluster has samples at the backup's unstored steps, which its points may lack, and can compute those again.
 	HasLateSamples bool
 	Rules          RecordingRules
 	Names          map[string]RestoredName
@@ -48,15 +49,37 @@ func WithRestoredHistory(ctx context.Context, history RestoredHistory) context.C
 	return context.WithValue(ctx, restoredHistoryKey{}, history)
 }
 
+// listChangeTimes returns, by recorded name, the time after which its current rules give its points. A move to another group is no change.
+func listChangeTimes(definitions []Definition) map[string]int64 {
+	formatKey := func(d *Definition) string {
+		return fmt.Sprint(d.Name, " ", d.getPointsKey(), " ", d.QueryOffset, d.LaterRules)
+	}
+	isCurrent, firstTimes := map[string]bool{}, map[string]int64{}
+	for i := range definitions {
+		key := formatKey(&definitions[i])
+		isCurrent[key] = isCurrent[key] || definitions[i].Until == 0
+		if first, found := firstTimes[key]; !found || definitions[i].Since < first {
+			firstTimes[key] = definitions[i].Since
+		}
+	}
+	changeTimes := map[string]int64{}
+	for i := range definitions {
+		definition := &definitions[i]
+		changeTime := definition.Until
+		if key := formatKey(definition); isCurrent[key] {
+			changeTime = firstTimes[key]
+		}
+		changeTimes[definition.Name] = max(changeTimes[definition.Name], changeTime)
+	}
+	return changeTimes
+}
+
 // continueRestoredHistory follows prepareToReplace. In a change of WithRestoredHistory, the names that are new to previous start where the
 // backup ends, if that is earlier than usual or it HasDeletions. With HasLateSamples they compute its unstored steps again. None starts
 // before its last change in the source. A name that a rule of previous reads must not change that rule's points.
 func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
 	history, _ := ctx.Value(restoredHistoryKey{}).(RestoredHistory)
-	changeTimes := map[string]int64{}
-	for _, definition := range history.Rules.Definitions {
-		changeTimes[definition.Name] = max(changeTimes[definition.Name], definition.Since, definition.Until)
-	}
+	changeTimes := listChangeTimes(history.Rules.Definitions)
 	for i := 0; history.End != 0 && i < len(d.Rules); i++ {
 		definition := &d.Rules[i]
 		if !definition.IsRecording || definition.Since == 0 || previous.Recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name) {
