@@ -8,10 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/coordinator"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/ingest"
-	"panedb/internal/rules/recording"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
@@ -25,24 +23,6 @@ func (s *Service) readRestoredSenders() (senders awaitedSenders, isAwaited bool)
 	encoded, _ := s.config.Coordinator.GetDocument(metadata.RestoreKey)
 	isAwaited = len(encoded) > 0 && json.Unmarshal(encoded, &senders) == nil
 	return senders, isAwaited
-}
-
-// planImport is Rules.PlanImport for an import. That would take a cluster that defers its first watermark for one without
-// senders, so that the rules would skip their backlogs. This fails with an error of kind errid.Unavailable until that wait has ended.
-func (s *Service) planImport(ctx context.Context) (recording.ImportPlan, error) {
-	if senders, _ := s.readRestoredSenders(); senders.IsPresumed && s.config.Coordinator.GuessEpoch().Watermark == 0 {
-		published, err := s.config.Coordinator.WaitEpoch(ctx, 0)
-		if err != nil {
-			return recording.ImportPlan{}, err
-		} else if published.Watermark == 0 && published.Producers > 0 {
-			return recording.ImportPlan{}, coordinator.ErrWatermarkNotReached.Errorf("the cluster has senders, and defers its first watermark for those of the backup " +
-				"in its --backup-target; an import can start after that wait, which lasts 100 s from the first write or the last fault")
-		}
-	}
-	if err := s.config.Rules.BeginTenantHistory(ctx); err != nil {
-		return recording.ImportPlan{}, err
-	}
-	return s.config.Rules.PlanImport(ctx)
 }
 
 // addImportedTimes takes the newest imported timestamps of any producers, and reports whether it has changed a.

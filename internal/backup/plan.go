@@ -53,6 +53,14 @@ func (s *Service) servePlan(r *http.Request) (any, error) {
 	return s.config.Rules.PlanImport(r.Context())
 }
 
+// planImport is Rules.PlanImport for an import, and not for a restore.
+func (s *Service) planImport(ctx context.Context) (recording.ImportPlan, error) {
+	if err := s.config.Rules.BeginTenantHistory(ctx); err != nil {
+		return recording.ImportPlan{}, err
+	}
+	return s.config.Rules.PlanImport(ctx)
+}
+
 func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) (_ []byte, err error) {
 	var request beginRequest
 	if err := decodeRequest(w, r, memory, &request); err != nil {

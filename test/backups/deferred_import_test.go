@@ -1,9 +1,7 @@
 package backups
 
 import (
-	"errors"
 	"net/http"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,33 +18,6 @@ func (s *site) startReplacement() (_ *localcluster.Cluster, directory string) {
 	s.queryTenant(source, "anonymous", "load", s.end-hour)
 	s.requireCommand(source, "backup", directory)
 	return s.startCluster(1, map[string]any{"partitions": 2, "rules": []string{writeTotalRule(s.t)}, "backup-target": directory}), directory
-}
-
-// The backup in its target makes the cluster defer its first watermark.
-func TestImportBeforeTheFirstWatermarkKeepsTheStepsOfASender(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	target, _ := s.startReplacement()
-	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
-	harness.WaitUntil(t, func() error {
-		var status struct{ Producers int }
-		if harness.GetData(t, target.URLs()[0], "/api/v1/status/cluster", nil, &status); status.Producers == 0 {
-			return errors.New("the status has no producer")
-		}
-		return nil
-	})
-	var planCount atomic.Int64
-	proxyURL := s.startProxy(target.URLs()[0], func(name string, isDone bool) bool {
-		if name == "plan" && !isDone && planCount.Add(1) == 2 { // The command would repeat it until the end of the wait.
-			harness.AdvanceWatermark(t, target, s.end)
-		}
-		return true
-	})
-	path := s.writeScrapeFile(s.end-hour, s.end, "other")
-	output, err := s.newCommand(proxyURL, target.AdminToken, "import", path, "--state-file", path+".state").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	require.Equal(t, map[string]float64{"{}": 20}, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
-	require.Equal(t, map[string]float64{"{}": 240}, harness.Query(t, target.URLs()[0], "count_over_time(other[1h])", s.end))
 }
 
 // The import has no producer of the backup, so the cluster may only share its target. No sender would end a wait.

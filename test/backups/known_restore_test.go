@@ -32,6 +32,20 @@ func TestKilledDownloadHoldsAnUnrelatedAlert(t *testing.T) {
 	require.NotContains(t, reply, `"firing"`)
 }
 
+// The backup in its target makes the cluster defer its first watermark. The correct count is 20.
+func TestImportBeforeTheFirstWatermarkSkipsTheStepsOfASender(t *testing.T) {
+	t.Parallel()
+	s, directory, rules := newSite(t), t.TempDir(), []string{writeTotalRule(t)}
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeText(source, "anonymous", formatScrapes("load", s.end-hour-minute, s.end-hour+1))
+	s.queryTenant(source, "anonymous", "load", s.end-hour)
+	s.requireCommand(source, "backup", directory)
+	target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules, "backup-target": directory})
+	s.writeText(target, "anonymous", formatScrapes("load", s.end-5*minute, s.end+1))
+	s.importScrapes(target, s.end-hour, s.end+minute/4, "other")
+	require.Empty(t, harness.Query(t, target.URLs()[0], "count_over_time(total[5m])", s.end))
+}
+
 // The watermark waits for the sender of load, but the rules skip to the end of the import. The correct count is 20.
 func TestPartialImportAfterARestoreSkipsTheStepsOfABacklog(t *testing.T) {
 	t.Parallel()

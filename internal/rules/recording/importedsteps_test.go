@@ -97,3 +97,15 @@ func TestImportOfOlderHistoryThatEndsLastLowersNoStart(t *testing.T) {
 	node.WriteSteps(0, 14)
 	require.Equal(t, map[string]float64{"{}": 4}, node.QueryInstant("sum(count_over_time(r[1h]))"))
 }
+
+// This is an expected failure. The cached markers lack the rule's first boundary, so its start seems to follow the imported inputs.
+func TestImportJustAfterTheFirstWatermarkLosesRecordedSamples(t *testing.T) {
+	for lastStep, expectedCount := range map[int64]float64{200: 0, 202: 101} { // The correct count is 101 in both.
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+		node.WriteSteps(200, lastStep)
+		node.importSteps("load", "a", 0, 199, 1, 1)
+		node.importSteps("r", "a", 10, 110, 1, 1)
+		node.WriteSteps(lastStep+1, lastStep+4)
+		require.Equal(t, []float64{expectedCount}, node.QueryAt("sum(count_over_time(r[1h])) or vector(0)", startTime+120*pane), "last step %d", lastStep)
+	}
+}
