@@ -23,7 +23,7 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | A restored cluster shows a waiting alert as firing | [Starting its rules at the first missing step](bugs/restore-lacks-the-steps-of-waiting-alerts.md) notified past firings again, and restarted each `for` |
 | An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
 
-No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders were found last, and have had no attempt of their own.
+No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders have [two failed attempts](bugs/import-ends-the-wait-for-restored-senders.md#attempts-at-the-open-cases).
 
 ## Open, from reading the code
 
@@ -33,7 +33,6 @@ No fix was built for: a slow majority that delays other tenants, the churn of se
 | Writes | In a cluster, series over a limit can be refused before the stale markers of the same request have reached another leader. A long backlog may exceed the limits on producers and OTLP ownerships as it does that on series. One in 4,096 unrelated streams of a replica counts as another pod |
 | Watermark | Behind a proxy, any successful request of equal length ends the hold of a refused one. A broken node that only reports an overload holds the watermark without a bound |
 | Recovery | No lost epochs are recorded if no coordinator commits them within 10 s |
-| Restore | The restore of another tenant from a newer backup ends the wait for the senders of the first. An outage of 45 to 60 minutes may expire the inputs of unstored points whose window is near the retention |
 | Reads | `blocked_queries` is read without the lease. Text federation repeats `# TYPE` for a name with floats and histograms. Histograms that relabeling drops are reported as written samples |
 
 ## Seen, and not traced
