@@ -201,7 +201,9 @@ func (s *Service) canKeepInputs(ctx context.Context, published topology.Publishe
 	if err != nil {
 		return false, err
 	}
-	return !slices.ContainsFunc(set.AllRules, func(member *ruleset.Rule) bool { return after-member.GetMaxInputAge()-ruleset.MaxBacklog < stored.minTime }), nil
+	return !slices.ContainsFunc(set.AllRules, func(member *ruleset.Rule) bool {
+		return after-member.GetMaxInputAge()-ruleset.MaxBacklog < stored.minTime
+	}), nil
 }
 
 // ReserveRestore holds the rules for a restore of any samples so far, until its BeginRestore describes them.
