@@ -8,6 +8,6 @@ Open.
 | How it shows | Attempt | Expected failure |
 |---|---|---|
 | A tenant with rule files is restored second. Late samples never correct its last points: 20 points of 1 instead of 2 | Giving the start of its rules the boundaries of the backup, as for one without rules, left all 20 unchanged. Why was not traced | `TestLateSampleMissesThePointsOfATenantThatIsRestoredSecond` |
-| A cluster restores its own backup, and gets the provisional points again that late samples have since removed | Omitting the unstored points of an own backup left none of them. It was not kept: such a restore undoes a deletion, and would then lack the last 10 to 15 minutes of a deleted recorded series. That loss follows from the code; no run has shown it | `TestRestoreOfItsOwnBackupGivesAClusterItsDisprovedPointsAgain` |
+| A cluster restores its own backup, and gets the provisional points again that late samples have since removed | Omitting the unstored points of an own backup left none of them. It was not kept: such a restore undoes a deletion, and then left 35 of 40 points of a partly deleted recorded series, with exit status 0 | `TestRestoreOfItsOwnBackupGivesAClusterItsDisprovedPointsAgain` |
 | A group of a tenant that is restored second is to compute its last steps again, but skips them as history when the watermark jumps by over a day: 72 of 80 points | None | `TestSecondTenantOfADayOldBackupLosesItsNewestPoints` |
 | A deletion is pending in the backup, and a sender precedes the restore. The cluster's own rule computes the last steps without the deleted share: 27 of 40 points | None | `TestOwnRuleOfAReplacementDropsTheShareOfARestoredDeletion` |
