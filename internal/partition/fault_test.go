@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,8 +15,8 @@ import (
 func TestUnreadablePageFailsTheReplicaAndNotTheProcess(t *testing.T) {
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
-	var reported []replica.GroupID
-	local.set.SetCorruptionHandler(func(group replica.GroupID, _ error) { reported = append(reported, group) })
+	reported := make(chan replica.GroupID, 2)
+	local.set.SetCorruptionHandler(func(group replica.GroupID, _ error) { reported <- group })
 	require.Nil(t, applySamples(local, testSample{"a", 1, 10}))
 	snapshot, err := local.Checkpoint()()
 	require.NoError(t, err)
@@ -25,5 +26,8 @@ func TestUnreadablePageFailsTheReplicaAndNotTheProcess(t *testing.T) {
 	}
 	require.ErrorIs(t, applySamples(local, testSample{"a", 1, 10}).(error), store.ErrCorrupt)
 	require.ErrorIs(t, local.Err(), store.ErrCorrupt)
-	require.Equal(t, []replica.GroupID{replica.PartitionGroup(testPartition)}, reported)
+	// The store's background work can read the page first, and then makes the report.
+	require.Eventually(t, func() bool { return len(reported) > 0 }, time.Minute, time.Millisecond)
+	require.Equal(t, replica.PartitionGroup(testPartition), <-reported)
+	require.Empty(t, reported)
 }

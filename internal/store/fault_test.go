@@ -23,6 +23,7 @@ func TestUnreadablePageIsReportedAsCorruption(t *testing.T) {
 	s.advance(testStartTime)
 	s.checkpoint()
 	s.requireSampleCount(50)
+	s.background.Wait() // The compaction could find the damage first.
 	// A read past the end of a file raises SIGBUS, as an I/O error does.
 	require.NoError(t, os.Truncate(filepath.Join(s.directory, s.files[0]), 0))
 

@@ -358,6 +358,7 @@ func TestCorruptionOfAnOpenStoreIsReported(t *testing.T) {
 			}
 			s.advance(1e6)
 			s.checkpoint()
+			s.background.Wait() // The compaction could find the damage first.
 			file, err := os.OpenFile(filepath.Join(s.directory, s.files[0]), os.O_WRONLY, 0)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte("overwritten"), 100_000)
