@@ -128,8 +128,13 @@ func TestSlowCorrectionDelaysNoOtherRule(t *testing.T) {
 	f.Write("other", "b", startTime+(lastStep+2)*pane, 2)
 	f.Publish(startTime + (lastStep+2)*pane)
 	evaluateUntil(func() bool { return len(node.listAlerts()) > 0 })
+	var sent []string
+	evaluateUntil(func() bool { // An alert is listed before its batch has committed it, and sent only afterwards.
+		sent = node.dispatchChanges()
+		return len(sent) > 0
+	})
 	require.NoError(t, blocked.Err(), "the other rule has waited for the correction")
-	require.Equal(t, []string{"b from 10"}, node.dispatchChanges())
+	require.Equal(t, []string{"b from 10"}, sent)
 
 	release()
 	node.evaluator.backgroundRuns.Wait()
