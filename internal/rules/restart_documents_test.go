@@ -124,6 +124,12 @@ func TestNodeWithRuleFilesIsReadyOnlyOnceTheClusterHasRules(t *testing.T) {
 	waiting := newLoader(f.Path)
 	require.ErrorContains(t, waiting.Ready(), "--rules")
 	require.NoError(t, newLoader().Ready())
+	removedPath := filepath.Join(t.TempDir(), "rules.yaml")
+	require.NoError(t, os.WriteFile(removedPath, []byte(rulestest.FormatAlertRules("removed")), 0o600))
+	withoutFile := newLoader(removedPath)
+	require.NoError(t, os.Remove(removedPath))
+	require.NoError(t, withoutFile.PublishAtStart(t.Context()))
+	require.NoError(t, withoutFile.Ready(), "it has nothing to publish")
 	require.NoError(t, startNode(f).Loader.Ready())
 	require.NoError(t, waiting.Ready(), "another node has published its files")
 }

@@ -8,8 +8,8 @@
 ## A union in a subquery
 
 - **Trigger:** `max_over_time((load or renamed_load)[5m:15s])` while a metric is renamed.
-- **Fix:** Such a rule is always checked, as one with any other risk in a subquery is. All three reads then agreed on a real node, and the rule's health was `err`.
-- **Cost:** A count of the rule's series at each step, also if both operands have no name.
+- **Fix:** A rule with such a union whose rows can have names is always checked, as one with any other risk in a subquery is. All three reads then agreed on a real node, and the rule's health was `err`.
+- **Cost:** A count of the rule's series at each step. A model's independent test measured 3.3 s instead of 27 ms for the first read of one of 60,000 series. If the whole rule exceeds `--query-max-memory`, and so has the health `err` anyway, such a read now gets 422 after 1 to 2 s. The fix stays, since the old answer was wrong.
 - **Test:** `TestListRisks`.
 
 ## Type and unit labels

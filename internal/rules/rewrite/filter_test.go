@@ -92,6 +92,7 @@ func TestListRisks(t *testing.T) {
 		`sum(x * on (a) group_left (b) y)`:                             {`count(x{b!=""})`, `count(count by (a) (y) > 1)`},
 		`sum(rate({job="a"}[5m]))`:                                     {permanentRisk.Text},
 		`max_over_time((x or y)[5m:])`:                                 {permanentRisk.Text},
+		`max_over_time((sum(x) or sum(y))[5m:])`:                       nil,
 		`max_over_time((x and y)[5m:])`:                                {`count(max_over_time((x{added!=""} and y{added!=""})[5m:]))`},
 		`sum by (added) (x)`:                                           {`count(sum by (added) (x{added!=""}))`},
 	} {

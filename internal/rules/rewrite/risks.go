@@ -33,7 +33,7 @@ func (r *Rule) ListRisks() []Risk {
 		count := len(risks)
 		risks.addNode(node)
 		// The steps of a subquery are not those of the rule. Across them, the rows of a union can differ only in their name.
-		if (len(risks) > count || isUnion(node)) && slices.ContainsFunc(path, isSubquery) {
+		if (len(risks) > count || isUnionWithNames(node)) && slices.ContainsFunc(path, isSubquery) {
 			risks = append(risks[:count], permanentRisk)
 		}
 		return nil
@@ -52,9 +52,9 @@ func isSubquery(node parser.Node) bool {
 	return found
 }
 
-func isUnion(node parser.Node) bool {
+func isUnionWithNames(node parser.Node) bool {
 	binary, isBinary := node.(*parser.BinaryExpr)
-	return isBinary && binary.Op == parser.LOR
+	return isBinary && binary.Op == parser.LOR && !dropsName(binary)
 }
 
 type riskList []Risk

@@ -20,6 +20,7 @@ var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time
 // a new node with old files undoes a reload on another node. Missing or invalid files remove no rule.
 // It fails only if the files are invalid and the cluster has no rule set to run instead.
 func (l *Loader) PublishAtStart(ctx context.Context) error {
+	defer l.hasTriedStart.Store(true)
 	if len(l.config.Patterns) == 0 {
 		l.recordStartWithoutRules()
 		return nil
