@@ -128,13 +128,16 @@ func TestSlowCorrectionDelaysNoOtherRule(t *testing.T) {
 	f.Write("other", "b", startTime+(lastStep+2)*pane, 2)
 	f.Publish(startTime + (lastStep+2)*pane)
 	evaluateUntil(func() bool { return len(node.listAlerts()) > 0 })
-	var sent []string
 	evaluateUntil(func() bool { // An alert is listed before its batch has committed it, and sent only afterwards.
-		sent = node.dispatchChanges()
-		return len(sent) > 0
+		for _, state := range *node.alertRules.Load() {
+			if state.outbox.CountChanges() > 0 && !state.outbox.HasUnreleasedChanges() {
+				return true
+			}
+		}
+		return false
 	})
 	require.NoError(t, blocked.Err(), "the other rule has waited for the correction")
-	require.Equal(t, []string{"b from 10"}, sent)
+	require.Equal(t, []string{"b from 10"}, node.dispatchChanges())
 
 	release()
 	node.evaluator.backgroundRuns.Wait()
