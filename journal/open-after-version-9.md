@@ -19,6 +19,11 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | A disproved low total does not end | Ending it resolved the true alert of a dead host for 90 s |
 | A failing Alertmanager misses firings | Keeping them left the working one with 26 of 82 changes. A replay from `ALERTS` was not tried |
 | The runtime configuration is old, or returns, where a node was absent | [Four attempts](bugs/runtime-config-depends-on-absent-nodes.md) each dropped a valid change or refused a valid token |
+| OTLP processes with equal resources merge | [Comparing start times](bugs/processes-with-equal-resources-merge.md) refused a single sender whose start time moves |
+| A second restore ends the wait for the senders of the first | [Keeping the wait](bugs/second-restore-ends-the-wait-for-senders.md) hid the second tenant's samples |
+| A rule that fails for type labels has points under a matcher | [Further risks](bugs/failed-rule-has-points-under-a-matcher.md#type-and-unit-labels) changed no answer |
+| Sparse series delay the page of their sum | [Three ways to keep a timeout](bugs/sparse-series-delay-the-page-of-their-sum.md) changed nothing, or gave false starts and ends |
+| An outage resolves the alert of a sparse series | [Holding the ends](bugs/outage-resolves-the-alert-of-a-sparse-series.md) delayed those of current hosts by 75 s |
 | A slow series starts an alert falsely | [A later timeout](bugs/slow-series-starts-and-ends-alerts.md#the-false-start) delayed the page for a host that lags and then dies by one interval |
 | A restored cluster shows a waiting alert as firing | [Starting its rules at the first missing step](bugs/restore-lacks-the-steps-of-waiting-alerts.md) notified past firings again, and restarted each `for` |
 | An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
@@ -33,11 +38,16 @@ No fix was built for: a slow majority that delays other tenants, the churn of se
 | Writes | In a cluster, series over a limit can be refused before the stale markers of the same request have reached another leader. A long backlog may exceed the limits on producers and OTLP ownerships as it does that on series. One in 4,096 unrelated streams of a replica counts as another pod |
 | Watermark | Behind a proxy, any successful request of equal length ends the hold of a refused one. A broken node that only reports an overload holds the watermark without a bound |
 | Recovery | No lost epochs are recorded if no coordinator commits them within 10 s |
+| Notifications | After a tenant's Alertmanager URL changes, the old one may keep its alerts for 24 hours. Status 413 or 422 for every request may drop all alerts |
+| Backups | A scheduled backup right after a forced removal can prune the last one with the lost samples, under `--backup-keep 1`. The state file of an import ignores changed `metric_relabel_configs` |
 | Reads | `blocked_queries` is read without the lease. Text federation repeats `# TYPE` for a name with floats and histograms. Histograms that relabeling drops are reported as written samples |
 
 ## Seen, and not traced
 
 - A reader of `ALERTS` ended during a true firing, once. Another paged 52 s late during an upgrade, once.
+- A random rule's firing may have lacked its notification, once; the checker could have merged it, and missed none of 597 after its repair.
+- An alert with invalid UTF-8 in a label had no `ALERTS` series. A recording rule that had failed for over 5 minutes wrote no stale markers. Each was seen once.
+- With a wider `--max-lateness` and senders before the restore, `vector(time())` lacked 10 minutes of points, and late samples did not correct a restored group.
 - Rules that were loaded 40 s after a restore left a gap of two points, once.
 - An export of 3,000 series with 300,000 label names took 120 s. With 450,000 ownerships in one series, another tenant's writes took 2.7 s.
 - `sum` over native histograms with bucket offsets near 2^31 gets 422.

@@ -2,7 +2,7 @@
 
 - **Found by:** a model's independent test.
 - **State:** Open. Three versions of a fix were undone.
-- **Shows as:** With `--partition-label pod` and ordinary pod churn, an outage of 40 s leaves the watermark 105 s old, and up to 182 s within 15 minutes of a load of history, when instant queries are refused. With the default label, targets that ended 5 to 10 minutes before give 104 s, and a rolling restart 95 s. Nothing is queued. Under recurring faults with that label, a record had 559 s, and refused instant queries for 303 s.
+- **Shows as:** With `--partition-label pod` and ordinary pod churn, an outage of 40 s leaves the watermark 105 s old, and up to 182 s within 15 minutes of a load of history, when instant queries are refused. With the default label, targets that ended 5 to 10 minutes before give 104 s, and a rolling restart 95 s. A later record had 262 s after one outage of 80 s. Nothing is queued. Under recurring faults with that label, a record had 559 s, and refused instant queries for 303 s.
 - **Cause:** Outside a fault, the time between a producer's last stale markers and its return is no gap. Within one, all of it is, so the next fault protects samples from minutes before the first. Such pauses are also learned as the producer's period, which is the timeout of its gaps.
 - **Wrong guess:** The first simulation had one outage, and showed nothing. A producer that has ended gets no backlog from the fault in which it returns, only from the next.
 
