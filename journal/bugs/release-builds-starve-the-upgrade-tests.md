@@ -7,3 +7,7 @@
 - **Wrong guess:** that the watermark had overtaken the test's writes. Pauses of up to 60 s between them changed nothing.
 - **Test:** that test.
 - **Cost:** on busy cores, the tests that need a release start later.
+
+## Open: the late end
+
+An independent review noted that the lower priority only avoids the product's behaviour. A rule whose history is slow still skips steps, and then reports an end at the first step that it evaluates. No fix was tried, and no deterministic test shows the late end. The three missing lists of alerts remain unexplained.
