@@ -14,6 +14,16 @@ import (
 	"panedb/test/harness"
 )
 
+// hasLaggingWatermark reports whether a backup's watermark is over half a lateness window before its newest sample.
+// A checkpoint can be later than the manifest's epoch, and so have the first watermark.
+func hasLaggingWatermark(manifest *repository.Manifest) bool {
+	watermarks, newestTime := []int64{manifest.Watermark}, int64(0)
+	for _, saved := range manifest.Partitions {
+		watermarks, newestTime = append(watermarks, saved.LastBarrier.Watermark), max(newestTime, saved.Extent.NewestTime)
+	}
+	return slices.ContainsFunc(watermarks, func(watermark int64) bool { return watermark != 0 && watermark < newestTime-topology.MaxLateness/2 })
+}
+
 // Each backup causes a checkpoint, and so a block. Those merge at random, so the test goes on until a backup keeps one and adds one.
 func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) {
 	t.Parallel()
@@ -29,11 +39,7 @@ func TestBackupOfSeveralBlocksUploadsOnlyTheNewOnesAndRestoresAll(t *testing.T) 
 		uploadedBytes, ids := s.parseTransferredBytes(s.requireCommand(source, "backup", directory)), s.listBackups(source, directory)
 		manifest, err := (&repository.Repository{Bucket: target}).ReadManifest(t.Context(), ids[len(ids)-1])
 		require.NoError(t, err)
-		isBehind := func(watermark int64) bool { return watermark != 0 && watermark < s.end-topology.MaxLateness/2 }
-		// A checkpoint can be later than the manifest's epoch, and so have the first watermark.
-		isWatermarkBehind = isBehind(manifest.Watermark) || slices.ContainsFunc(manifest.Partitions, func(saved repository.Partition) bool {
-			return isBehind(saved.LastBarrier.Watermark)
-		})
+		isWatermarkBehind = hasLaggingWatermark(manifest)
 		isBlock := func(isOld bool) func(repository.File) bool {
 			return func(file repository.File) bool {
 				return strings.HasSuffix(file.Name, ".block") && isUploaded[file.ListChunks()[0].GetKey()] == isOld

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
 	"panedb/internal/ingest/jsonlines"
 	"panedb/internal/localcluster"
 	"panedb/internal/syncutil"
@@ -97,6 +100,19 @@ func TestConcurrentRestoresLoseNothing(t *testing.T) {
 	}
 }
 
+// readManifest returns the manifest of a backup in s3Target. The test process has no AWS_* variables, so it reads a copy in a directory.
+func (s *site) readManifest(id string) *repository.Manifest {
+	key, directory := "/backups/"+id+".json", s.t.TempDir()
+	reply := s.send(http.MethodGet, s.server.URL+strings.TrimPrefix(s3Target, "s3:/")+key, "", "anonymous")
+	require.NoError(s.t, os.Mkdir(directory+"/backups", 0o700))
+	require.NoError(s.t, os.WriteFile(directory+key, []byte(reply.Body), 0o600))
+	copied, err := bucket.Open(s.t.Context(), directory)
+	require.NoError(s.t, err)
+	manifest, err := (&repository.Repository{Bucket: copied}).ReadManifest(s.t.Context(), id)
+	require.NoError(s.t, err)
+	return manifest
+}
+
 // Each write has a current sample and a late one of every series. One backup loses a node between its checkpoints.
 func TestBackupsUnderWritesHoldTheAcknowledgedSamples(t *testing.T) {
 	t.Parallel()
@@ -142,7 +158,7 @@ func TestBackupsUnderWritesHoldTheAcknowledgedSamples(t *testing.T) {
 			output := s.requireCommand(target, "restore", s3Target, "--backup", id)
 			lastTime := s.end + (writeCounts[index]-1)*interval
 			// The timestamps run up to 200 times as fast as the clock, so a short wait leaves the source's watermark far behind them.
-			if strings.Contains(output, hiddenSamplesCall) {
+			if hasLaggingWatermark(s.readManifest(id)) && strings.Contains(output, hiddenSamplesCall) {
 				harness.AdvanceWatermark(t, target, lastTime+topology.PaneWidth-1)
 			}
 			var sampleCount int
