@@ -122,8 +122,13 @@ func (m *recordingMarkers) isCurrent(published topology.Published) bool {
 
 // getMarkers reads the markers once per pane.
 func (s *Service) getMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
+	return s.getMarkersSince(ctx, published, 0)
+}
+
+// getMarkersSince is getMarkers, but also replaces cached markers of an epoch before minEpoch.
+func (s *Service) getMarkersSince(ctx context.Context, published topology.Published, minEpoch uint64) (*recordingMarkers, error) {
 	isUsable := func(markers *recordingMarkers) bool {
-		return markers.isCurrent(published) && markers.epoch.Number >= min(s.deletions.getValue().BoundaryEpoch, published.Number)
+		return markers.isCurrent(published) && markers.epoch.Number >= min(max(minEpoch, s.deletions.getValue().BoundaryEpoch), published.Number)
 	}
 	if markers := s.getCachedMarkers(); isUsable(markers) {
 		return markers, nil

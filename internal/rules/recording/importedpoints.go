@@ -99,7 +99,10 @@ func (s *Service) OmitRecordedSamples(ctx context.Context, samples []ingest.Samp
 		restored := (*s.restoredSteps.getValue())[output.metricName]
 		includesUnstored, boundary := rules[0].IsRecording && (!comparison.SkipsHistory || keepsUnstoredSteps(set.Start, output.metricName)), int64(0)
 		if includesUnstored {
-			if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[output.metricName]); err != nil {
+			// With an older boundary, the imported inputs would yield points at steps that are stored without them.
+			if _, err = s.getMarkersSince(ctx, published, published.Number); err != nil {
+				return nil, 0, err
+			} else if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[output.metricName]); err != nil {
 				return nil, 0, err
 			}
 		}

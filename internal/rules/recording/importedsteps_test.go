@@ -98,14 +98,52 @@ func TestImportOfOlderHistoryThatEndsLastLowersNoStart(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 4}, node.QueryInstant("sum(count_over_time(r[1h]))"))
 }
 
-// This is an expected failure. The cached markers lack the rule's first boundary, so its start seems to follow the imported inputs.
-func TestImportJustAfterTheFirstWatermarkLosesRecordedSamples(t *testing.T) {
-	for lastStep, expectedCount := range map[int64]float64{200: 0, 202: 101} { // The correct count is 101 in both.
+// At step 200, the cached markers lack the rule's first boundary.
+func TestImportJustAfterTheFirstWatermarkKeepsRecordedSamples(t *testing.T) {
+	for _, lastStep := range []int64{200, 202} {
 		node := startNode(rulestest.NewFixture(t, `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
 		node.WriteSteps(200, lastStep)
 		node.importSteps("load", "a", 0, 199, 1, 1)
 		node.importSteps("r", "a", 10, 110, 1, 1)
 		node.WriteSteps(lastStep+1, lastStep+4)
-		require.Equal(t, []float64{expectedCount}, node.QueryAt("sum(count_over_time(r[1h])) or vector(0)", startTime+120*pane), "last step %d", lastStep)
+		require.Equal(t, []float64{101}, node.QueryAt("sum(count_over_time(r[1h])) or vector(0)", startTime+120*pane), "last step %d", lastStep)
 	}
+}
+
+// countSamplesImportedAtStore imports 20 steps of load and r, and returns the number of samples of r that remain. The recorder stores
+// those steps from an epoch that precedes the import: before the import, or after it if isStoreDelayed.
+func countSamplesImportedAtStore(t *testing.T, isStoreDelayed bool) []float64 {
+	const ruleFile = `groups: [{name: g, rules: [{record: r, expr: sum by (instance) (load)}]}]`
+	reference, storeStep := startNode(rulestest.NewFixture(t, ruleFile)), int64(0)
+	for ; reference.ownedRecordings["r"] == nil || reference.ownedRecordings["r"].boundary < startTime+40*pane; storeStep++ {
+		reference.WriteSteps(storeStep, storeStep)
+	}
+	storeStep--
+	lastStep := (reference.ownedRecordings["r"].boundary - startTime) / pane
+
+	node := startNode(rulestest.NewFixture(t, ruleFile))
+	node.WriteSteps(0, storeStep-1)
+	node.Write("load", "a", startTime+storeStep*pane, 1)
+	node.Publish(startTime + storeStep*pane)
+	computedAt := node.GetPublished()
+	if !isStoreDelayed {
+		node.RecordEpoch(t.Context(), computedAt)
+	}
+	node.importSteps("load", "b", lastStep-20, lastStep-1, 1, 1)
+	node.importSteps("r", "b", lastStep-20, lastStep-1, 1, 1)
+	if isStoreDelayed {
+		node.RecordEpoch(t.Context(), computedAt)
+	}
+	require.Equal(t, startTime+lastStep*pane, node.ownedRecordings["r"].boundary)
+	node.WriteSteps(storeStep+1, storeStep+4)
+	return node.QueryAt(`sum(count_over_time(r{instance="b"}[5m])) or vector(0)`, startTime+lastStep*pane)
+}
+
+func TestImportJustAfterAStoreKeepsRecordedSamples(t *testing.T) {
+	require.Equal(t, []float64{20}, countSamplesImportedAtStore(t, false))
+}
+
+// This is an expected failure. The import omits the samples of steps that the recorder is storing without the imported inputs.
+func TestImportDuringAStoreLosesRecordedSamples(t *testing.T) {
+	require.Equal(t, []float64{1}, countSamplesImportedAtStore(t, true)) // The correct count is 20.
 }
