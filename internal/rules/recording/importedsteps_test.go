@@ -136,7 +136,11 @@ func countSamplesImportedAtStore(t *testing.T, isStoreDelayed bool) []float64 {
 	}
 	require.Equal(t, startTime+lastStep*pane, node.ownedRecordings["r"].boundary)
 	node.WriteSteps(storeStep+1, storeStep+4)
-	return node.QueryAt(`sum(count_over_time(r{instance="b"}[5m])) or vector(0)`, startTime+lastStep*pane)
+	const countQuery = `sum(count_over_time(r{instance="b"}[5m])) or vector(0)`
+	count := node.QueryAt(countQuery, startTime+lastStep*pane)
+	node.importSteps("r", "b", lastStep-20, lastStep-1, 1, 1)
+	require.Equal(t, []float64{20}, node.QueryAt(countQuery, startTime+lastStep*pane), "after a second import")
+	return count
 }
 
 func TestImportJustAfterAStoreKeepsRecordedSamples(t *testing.T) {
