@@ -166,10 +166,12 @@ type retryableWriter struct {
 }
 
 func (w retryableWriter) WriteHeader(status int) {
+	if status == http.StatusTooManyRequests { // One node's invalid file must not hold the watermark, which such a report does without a bound.
+		w.reportRefusal()
+	}
 	if status == http.StatusTooManyRequests || status == http.StatusInternalServerError {
 		w.Header().Set("Retry-After", "1")
 		status = http.StatusServiceUnavailable
-		w.reportRefusal()
 	}
 	w.ResponseWriter.WriteHeader(status)
 }

@@ -69,7 +69,7 @@ func TestInvalidWebConfigAnswersWritesWith503(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, sendWrite())
 	require.NoError(t, os.Remove(path))
 	require.Equal(t, http.StatusServiceUnavailable, sendWrite())
-	require.EqualValues(t, 2, refusalCount.Load())
+	require.Zero(t, refusalCount.Load())
 }
 
 func TestEmptiedWebConfigClosesAnExposedListener(t *testing.T) {
