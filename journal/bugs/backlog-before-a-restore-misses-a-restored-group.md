@@ -7,5 +7,5 @@
 - **Rejected:** Computing them again in every restore. It passed too, but without such samples it can only lose: inputs may have expired since the backup.
 - **Regression:** The first version ignored expiry. An independent test restored a window of 105 minutes under `--retention 2h`, and the points lost their oldest inputs. The steps are now computed again only if all inputs are a day from their expiry.
 - **Test:** `TestBacklogBeforeARestoreCorrectsThePointsOfARestoredGroup`, `TestRestoredGroupKeepsThePointsWhoseInputsHaveExpired`.
-- **Left:** With inputs that near their expiry, a pending deletion in the backup, or a rule of the cluster that reads the name, the backup's points stay as before.
+- **Left:** With [any rule's inputs that near their expiry](long-window-prevents-the-correction-of-restored-groups.md), a pending deletion in the backup, or a rule of the cluster that reads the name, the backup's points stay as before.
 - **Cost:** One epoch and one listing of names for each tenant that gets groups.

@@ -6,5 +6,5 @@
 - **Fix:** Once an import has samples of a producer of that backup, from after it, imports are limited alike in both waits.
 - **Failed attempt:** Limiting every import. An independent test then found two regressions in a cluster that only shares the target. Samples beyond `--retention` were not reported, since they expired only after the operator's call. And a second tenant met [a watermark that was days old](import-of-a-second-tenant-loses-recorded-samples.md).
 - **Test:** `TestImportBeforeARestoreRefusesNoBacklog`. `TestImportIntoAReplacementWithoutSendersSkipsItsHistory` covers the unrelated import.
-- **Left:** An import of only other producers, or any beside a backup of over 1,024, still ends the wait: `TestImportOfAnotherProducerBeforeARestoreRefusesTheBacklog` is an expected failure. A limited import, here as after a restore, reports only the samples that have expired at the held watermark.
+- **Left:** An import of only other producers, or any beside a backup of over 1,024, still ends the wait: `TestImportOfAnotherProducerBeforeARestoreRefusesTheBacklog` is an expected failure. A limited import, here as after a restore, [reports only the samples that have expired at the held watermark](held-import-beyond-retention-reports-success.md), which is an open regression of this fix.
 - **Cost:** The later samples of a limited import show once a sender has written, or the operator makes the call that `panedb import` prints.

@@ -6,4 +6,6 @@
 - **Fix:** In a cluster that began with an import or a restore, an import first gives its tenant a start, 10 minutes before the watermark. That needs a tenant without samples, a cluster without producers, and a watermark over 10 minutes old. The import then moves that start, as the first tenant's do.
 - **Rejected:** A start for a tenant with samples. Moving it would drop the unstored points of a restored group. And one at a restore, whose groups continue the backup by themselves.
 - **Test:** `TestRulesOfASecondTenantSkipItsImportedHistory`.
+- **Regressions, open:** The start [bounds the groups of a later restore](import-before-a-second-restore-moves-its-rules.md), and lets [another tenant's sender get an import refused](sender-of-another-tenant-refuses-an-import.md). The fix stays, since the silent loss was worse.
+- **Left:** A tenant with samples, such as a restored one, [still loses them](import-after-a-second-restore-loses-recorded-samples.md).
 - **Cost:** That tenant's alert rules start at its first import. One epoch and one listing of names for each import that meets the other conditions.

@@ -32,3 +32,23 @@ func TestJSONImportOverTheSizeLimitGets204(t *testing.T) {
 		return nil
 	})
 }
+
+// This is an expected failure: the correct exit status is 1. The import has one of the backup's two producers, so the watermark stays near
+// that backup, where no sample has expired yet.
+func TestImportBeyondRetentionSucceedsWhileTheWatermarkIsHeld(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	source, backupEnd := s.startCluster(1, map[string]any{"partitions": 2}), s.end-3*hour
+	s.writeText(source, "anonymous", formatScrapes("load", backupEnd-minute, backupEnd+1)+formatScrapes(`other{job="b"}`, backupEnd-minute, backupEnd+1))
+	s.queryTenant(source, "anonymous", "load", backupEnd)
+	s.requireCommand(source, "backup", directory)
+	target := s.startCluster(1, map[string]any{"partitions": 2, "retention": "2h", "backup-target": directory})
+	s.importScrapes(target, s.end-4*hour, s.end, "load")
+	harness.AdvanceWatermark(t, target, s.end)
+	harness.WaitUntil(t, func() error {
+		if count := harness.Query(t, target.URLs()[0], "count_over_time(load[5h])", s.end)["{}"]; count == 0 || count >= 960 {
+			return fmt.Errorf("%v of 960 samples remain, expected some but not all", count)
+		}
+		return nil
+	})
+}
