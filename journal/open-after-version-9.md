@@ -26,6 +26,7 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run or a t
 | An outage resolves the alert of a sparse series | [Holding the ends](bugs/outage-resolves-the-alert-of-a-sparse-series.md) delayed those of current hosts by 75 s |
 | A slow series starts an alert falsely | [A later timeout](bugs/slow-series-starts-and-ends-alerts.md#the-false-start) delayed the page for a host that lags and then dies by one interval |
 | A restored cluster shows a waiting alert as firing | [Starting its rules at the first missing step](bugs/restore-lacks-the-steps-of-waiting-alerts.md) notified past firings again, and restarted each `for` |
+| An import after a second tenant's restore loses recorded samples | [A start for that tenant](bugs/import-after-a-second-restore-loses-recorded-samples.md#attempts) left a backlog without points. A second attempt passed, and did not land for lack of an independent test |
 | An outage of over a day resolves alerts | A bound of 30 days only moves it, and delays present pages |
 
 No fix was built for: a slow majority that delays other tenants, the churn of series with two streams, limits that writes in flight exceed, a second pod without start times, gateways that forward in turns, copies of one data directory, and the rows about data of releases before bbeab1f. The open rows about an import between a restore and its senders have [two failed attempts](bugs/import-ends-the-wait-for-restored-senders.md#attempts-at-the-open-cases).
