@@ -57,9 +57,17 @@ No fix was built for: a slow majority that delays other tenants, the churn of se
 
 ## Checks of records
 
-A model's independent checker recorded 16 runs of release 60c1749, with over 120 faults, and seven of the final code. They combine tenants, their tokens and limits, readers of `ALERTS`, deletions, imports, retention, backups, restores and a rolling upgrade from bbeab1f. Some have S3, wrong clocks, full disks and forced recoveries. No acknowledged sample was lost, and no answer was wrong.
+A model's independent checker recorded 16 runs of release 60c1749, with over 120 faults, and seven of commit 7387636. They combine tenants, their tokens and limits, readers of `ALERTS`, deletions, imports, retention, backups, restores and a rolling upgrade from bbeab1f. Some have S3, wrong clocks, full disks and forced recoveries. No acknowledged sample was lost, and no answer was wrong.
 
-On the final code it checks 101 of 331 listed promises, and 20 of those fail: the watermark becomes old under recurring faults, which refuses instant queries; `unless` pages for a lagging host, and a [slow series](bugs/slow-series-starts-and-ends-alerts.md) starts and ends alerts falsely; and the scripts of two known issues, the backlog over a series limit and the slow majority, still fail. In one run, the wipe of one node was followed by 80 s of refused instant queries, which was not traced beyond the old watermark.
+On that commit it checks 101 of 331 listed promises, and 20 of those fail: the watermark becomes old under recurring faults, which refuses instant queries; `unless` pages for a lagging host, and a [slow series](bugs/slow-series-starts-and-ends-alerts.md) starts and ends alerts falsely; and the scripts of two known issues, the backlog over a series limit and the slow majority, still fail. In one run, the wipe of one node was followed by 80 s of refused instant queries, which was not traced beyond the old watermark.
+
+A later checker adds random rules, which it compares with Prometheus's rules package. On commit 05dae07, whose product code is final, 137 promises held, 26 failed and 168 were not checked. Its five records under faults lost no acknowledged sample and had no wrong answer. Most failures are the known issues above, and the two of sparse series. Three are not traced:
+
+| Failure | Repeated with its seed |
+|---|---|
+| For one delayed host, `count_over_time(load[2m]) < 2` and `time() - timestamp(load) > 65` started falsely, and two readers of pending `ALERTS` ended early: 6 violations beside 596 firings. It may be the false start of a slow series | Equal on 05dae07 and 7387636 |
+| An alert rule over `(ALERTS{...} unless on (alertname, alertstate) ALERTS{...}) or ...` lacked 76 to 96 of about 100 expected `ALERTS` points. One of its inputs has a `query_offset` | On both |
+| `histogram_sum` over a subquery of a recorded name with floats and histograms differed at the first step, in 2 of 69 points: 1.63 for 1.8 | On neither |
 
 ## Changed tests
 
@@ -77,9 +85,32 @@ Models that had not written them read the changes of existing tests.
 | The run of the backups' tests for a named tenant | A new pattern also skipped an older test | Weaker, and repaired |
 | `TestChurnThroughSeveralSendersLeavesMemoryForWrites` | New, and then changed with the repair of its fix | Weaker than its first version: up to 2.6 shares instead of 2.0, which [lets heavy churn cause 503](bugs/churn-through-replicas-stops-all-writes.md) |
 
+CI refused commit 7387636 for [a race in the product](bugs/node-forgets-the-epoch-that-it-waited-for.md). The search for other tests that fail by chance changed these, and no limit or seed:
+
+| Test | Change | Verdict of the review |
+|---|---|---|
+| The race step of `.ci/run`, and two tests of large documents | Fewer clusters run at once | As strict |
+| Clean stops, checkpoints, corruption reports of the store, the slow correction, the alerts page, the gate of the writes in flight | Each waits for the step that it had raced with | As strict. The page test had hidden [a bug](bugs/page-test-precedes-the-rules.md) |
+| The changed password, and a partition's corruption report | The effect may come one step later | Marginally weaker |
+| The congested leader | It clears the followers' old write durations | As strict for congestion; it no longer sees those block a handover |
+| Two tests of backups | They follow the restore's printed call if the backup's watermark lags by over 5 minutes | They accept a backup that wrongly records such a watermark |
+| The upgrade tests | They build the earlier releases at a low priority | As strict, but that [avoids an open bug](bugs/release-builds-starve-the-upgrade-tests.md) |
+| The stale survivor, and the tests of `ingest` and `replica` | A repetition, and no fsync | Weaker, and both undone |
+
 ## Cost
 
-[At full size](../docs/performance.md#against-release-bbeab1f), the fixes since release bbeab1f cost 8% of the cores at the median, 5.86 against 5.42, and the ranges overlap. Memory is equal. Commit 9de9854 differs from the final code only by the undone hold of a returning producer. No profile was taken.
+[At full size](../docs/performance.md#against-release-bbeab1f), the fixes since release bbeab1f cost 8% of the cores at the median, 5.86 against 5.42, and the ranges overlap. Memory is equal. That was commit 9de9854. No profile was taken.
+
+The later fixes were measured with 15,000 hosts, three local nodes, 50 s of warm-up and 45 measured seconds. The commits alternated three times. No answer was wrong, and no query missed.
+
+| Median (range) | bbeab1f | 05dae07 |
+|---|---|---|
+| Cores | 1.36 (1.33 to 1.46) | 1.34 (1.32 to 1.59) |
+| Anonymous bytes per series copy | 390 (360 to 391) | 371 (349 to 388) |
+| Write p99, ms | 54 (53 to 54) | 53 (53 to 54) |
+| Slowest repeated fleet query, ms | 9 (8 to 11) | 158 (11 to 174) |
+
+Only the last row differs, by at most five of 598 queries in two runs; that was not traced.
 
 ## Two cores
 

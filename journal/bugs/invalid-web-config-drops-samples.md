@@ -5,5 +5,5 @@
 - **Cause:** That status comes from the library that reads the file. Only its 429 was replaced by 503, and reported to the watermark.
 - **Fix:** Its 500 becomes 503 too; the node's own handler gets the plain writer, and keeps its statuses. The same run then lost no scrape.
 - **Regression, undone:** At first that 503 was reported to the watermark too. A model's independent test showed that one node's typo then held a page for over 630 s, and the cluster's watermark after 9.5 minutes, although the senders had retried on other nodes.
-- **Open:** So the watermark does not wait. After 13 minutes with an invalid file on the only node, 330 of 1,680 retried samples were too late, as before the fix. The undone report was the attempt at that.
+- **Open:** So the watermark does not wait. After 13 minutes with an invalid file on the only node, 330 of 1,680 retried samples were too late, and `absent_over_time` paged after 95 s, both as before the fix. The undone report was the attempt at that.
 - **Test:** `TestInvalidWebConfigAnswersWritesWith503`.
