@@ -110,7 +110,7 @@ The later fixes were measured with 15,000 hosts, three local nodes, 50 s of warm
 | Write p99, ms | 54 (53 to 54) | 53 (53 to 54) |
 | Slowest repeated fleet query, ms | 9 (8 to 11) | 158 (11 to 174) |
 
-Only the last row differs, by at most five of 598 queries in two runs; that was not traced.
+Only the last row differs, in two runs and under 1% of those queries; that was not traced.
 
 ## Two cores
 

@@ -1,6 +1,6 @@
 # Status 400 for every request dropped all notifications
 
-- **Found by:** a model's independent test, clients5/04.
+- **Found by:** a model's independent test.
 - **Showed as:** Alertmanager had TLS for 100 s while `--alertmanager-url` said `http`. A firing of that time never paged, and its rule reported the health `ok`.
 - **Cause:** Go's server, like nginx, answers a plain request at a TLS port with status 400. The sender took any 400 for a single alert as a refusal of that alert, and dropped it.
 - **Fix:** Before it drops the alert, the sender requests Alertmanager's status. If that gets 400 too, the request counts as failed, and is retried. A POST without alerts was not chosen, since a receiver that is no Alertmanager may refuse it.
